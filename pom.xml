@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.kelvin</groupId>
   <artifactId>kelvin</artifactId>
-  <version>0.6.0</version>
+  <version>0.7.0</version>
   <packaging>pom</packaging>
   <description>Exact range-plus-aggregation queries over satellite tiles</description>
 

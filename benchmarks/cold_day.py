@@ -157,6 +157,7 @@ def replay_day(cluster: Cluster, options: argparse.Namespace, disks: list[Disk])
         "stored_gigabytes": round(sum(shutil.disk_usage(disk.mount_directory).used for disk in disks) / 1e9, 1),
         "cpu_seconds": {role: round(cpu_seconds[role]) for role in ("storage", "compute")},
         "storage_peak_mib": read_peak_memory_mib(nodes)["storage"],  # counts mapped pages, which are never evicted
+        "compute_peak_mib": read_peak_memory_mib(nodes)["compute"],
     }
 
 

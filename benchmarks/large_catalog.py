@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Measure a running cluster whose catalog is restored from a backup of synthetic entries.
 
-The entries, one every 30 s from 1970 on, have no files, and their storage nodes never start. So the
+The entries, one every 30 s from 1970 on, and their segments have no files, and their storage nodes never start. So the
 large query is cancelled once its tasks have been sent. The small query reads real tiles of the same
 dataset, before and after the restore. Prints one JSON object per measurement.
 """
@@ -42,7 +42,8 @@ class CatalogBenchmark:
     def start_cluster(self) -> None:
         memory = ["--compute-memory", self.options.compute_memory]
         memory += ["--coordinator-memory", self.options.coordinator_memory]
-        self.cluster.run_command("cluster", "start", "--storage", 2, "--compute", 4, *memory)
+        coordinators = ["--coordinators", self.options.coordinator_count]
+        self.cluster.run_command("cluster", "start", "--storage", 2, "--compute", 4, *memory, *coordinators)
         self.endpoint = json.loads(self.cluster.run_command("cluster", "status"))["endpoints"][0]
 
     def send_request(self, method: str, path: str, body: JsonObject | None = None) -> JsonObject:
@@ -122,7 +123,8 @@ class CatalogBenchmark:
             "peak_memory_mib", **read_peak_memory_mib([node for node in self.cluster.list_nodes() if node["pid"]])
         )
         measure_step("restart", lambda: self.restart_coordinator(wipes_disk=False))
-        measure_step("empty_member", lambda: self.restart_coordinator(wipes_disk=True))
+        if self.options.coordinator_count > 1:
+            measure_step("empty_member", lambda: self.restart_coordinator(wipes_disk=True))
 
 
 def measure_step(name: str, step: Callable[[], None]) -> None:
@@ -137,7 +139,8 @@ def main() -> None:
     parser.add_argument("work_directory", type=Path, help="a new directory for the cluster's data")
     parser.add_argument("--tile-count", type=int, default=1_000_000, help="entries that the large query selects")
     parser.add_argument("--compute-memory", default="1GiB")
-    parser.add_argument("--coordinator-memory", default="12GiB")
+    parser.add_argument("--coordinator-memory", default="7GiB")
+    parser.add_argument("--coordinator-count", type=int, default=3)
     benchmark = CatalogBenchmark(parser.parse_args())
     try:
         benchmark.run_steps()

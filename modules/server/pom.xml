@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.kelvin</groupId>
     <artifactId>kelvin</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>kelvin-server</artifactId>

@@ -22,7 +22,7 @@ from faults.checker import Checker
 from faults.history import History, get_time, read_history
 from faults.injector import SHORT_DURATIONS_SECONDS, Injector
 from faults.scenarios import SCENARIO_OPTIONS, SCENARIOS
-from faults.session import Session, Target
+from faults.session import OPERATION_TIMEOUT_SECONDS, Session, Target
 from faults.testbed import Options, Testbed
 from faults.tiles import create_tiles
 
@@ -88,6 +88,12 @@ def check_histories(paths: list[Path], outages: list[str]) -> bool:
     return not totals["violations"]
 
 
+def wait_for_first_compaction(history: History) -> None:
+    """Extend the load and the faults until a compaction has ended, so that the history has a swap under both."""
+    if not wait_until(lambda: history.failure_count or history.success_counts["compaction"], OPERATION_TIMEOUT_SECONDS):
+        history.record_failure("completeness", "no compaction has ended during the faults")
+
+
 def run_random_faults(
     directory: Path, seconds: float, seed: int, dataset_name: str, options: Options, durations_seconds: list[float]
 ) -> None:
@@ -96,6 +102,8 @@ def run_random_faults(
     injector = Injector(testbed.cluster, testbed.history, seed, durations_seconds)
     with load.run_load(testbed.target, seed, dataset_name=dataset_name), injector.inject_faults():
         wait_until(lambda: testbed.history.failure_count, seconds)
+        if options.is_compacted:
+            wait_for_first_compaction(testbed.history)
     testbed.record_final_state(injector.find_corrupt_files)
 
 

@@ -16,6 +16,7 @@
 import json
 import threading
 import time
+from collections import Counter
 from pathlib import Path
 from typing import Any
 
@@ -41,6 +42,8 @@ class History:
     def __init__(self, path: Path) -> None:
         self.path = path
         self.failure_count = 0
+        self.success_counts: Counter[str] = Counter()
+        """The events without an error, by type."""
         self._file = path.open("x", buffering=1)
         self._lock = threading.Lock()
 
@@ -48,6 +51,7 @@ class History:
         event = {"type": event_type, "start": start, "end": get_time()} | fields
         with self._lock:
             self._file.write(json.dumps(event) + "\n")
+            self.success_counts[event_type] += "error" not in fields
         return event
 
     def record_failure(self, rule: str, message: str) -> None:

@@ -89,9 +89,17 @@ class Injector:
                     if not self._damage_lock.acquire(blocking=False):
                         continue
                     stack.callback(self._damage_lock.release)
-                    if not self.has_full_redundancy():
+                    if self._has_unrepaired_flip() or not self.has_full_redundancy():
                         continue
                 self._run_fault(role, kind, random)
+
+    def _has_unrepaired_flip(self) -> bool:
+        """A node that is cut off quarantines a corrupt tile before the leader counts it as under-replicated."""
+        if self.find_corrupt_files():
+            return True
+        node = self._corrupt_node
+        quarantined_names = {path.name for path in node.list_files("corrupt")} if node else set()
+        return any(f"{flip.path.name}-0" in quarantined_names for flip in self._bit_flips)
 
     def has_full_redundancy(self) -> bool:
         """Return whether every tile has all its replicas intact."""
@@ -112,7 +120,7 @@ class Injector:
             node = leader
         elif role == "compute" and is_targeted and driver_ids:
             node = cluster.nodes[driver_ids[0]]
-        elif self._corrupt_node and self._corrupt_node.role == role and self.find_corrupt_files():
+        elif self._corrupt_node and self._corrupt_node.role == role and self._has_unrepaired_flip():
             node = self._corrupt_node  # another node can hold the only intact replica
         start = get_time()
         blocks: list[Block] = []

@@ -17,6 +17,16 @@ def _upgrade_node(testbed: Testbed, node: IsolatedNode) -> None:
         testbed.cluster.start_node(node, f"max_feature_level={_NEW_LEVEL}")
 
 
+def _restart_announced_node(testbed: Testbed, role: str, command: str, options: list[str], end_option: str) -> None:
+    """Follow the steps of a rolling restart for the role's first node. Maintenance needs _NEW_LEVEL."""
+    node = testbed.cluster.get_nodes(role)[0]
+    testbed.cluster.run_command("cluster", command, node.id, *options)
+    with testbed.record_fault("restart", is_tolerated=True):
+        node.stop_process()
+        testbed.cluster.start_node(node, f"max_feature_level={_NEW_LEVEL}")
+        testbed.cluster.run_command("cluster", command, node.id, end_option)
+
+
 @register_scenario_with(Options(storage_count=3, is_compacted=True, max_feature_level=_OLD_LEVEL))
 def upgrade_nodes_under_load(testbed: Testbed) -> None:
     """No query, write or compaction fails, and the level rises only with the last node."""
@@ -36,5 +46,7 @@ def upgrade_nodes_under_load(testbed: Testbed) -> None:
         assert wait_until(lambda: cluster.get_status()["feature_level"] == _NEW_LEVEL, RECOVERY_TIMEOUT_SECONDS)
         assert "error" not in testbed.session.compact_dataset()
         assert "digests" in testbed.session.run_query()
+        _restart_announced_node(testbed, "storage", "maintenance", ["--for", "30m"], "--end")
+        _restart_announced_node(testbed, "compute", "drain", [], "--undo")
     entry = cluster.get_node_status(last_node)
     assert 7 <= entry["min_wire_version"] <= entry["max_wire_version"], entry

@@ -124,8 +124,10 @@ def test_local_cluster_is_restored_twice_and_reports_missing_versions(distributi
         cluster.generate_tiles("swath", "8:9")
         version = cluster.get_status()["version"]
 
-    for path in cluster.directory.glob("data/storage-*/catalog-backups/commands-*"):
-        path.unlink()
+    # The leader writes another snapshot if one storage node stops before it does.
+    for pattern in ("commands-*", f"snapshot-*-*-{version}-*"):
+        for path in cluster.directory.glob(f"data/storage-*/catalog-backups/{pattern}"):
+            path.unlink()
     incomplete_file = tmp_path / "incomplete"
     refusal = cluster.run_command("cluster", "fetch-backup", incomplete_file, status=1)[-1]
     assert f"up to version {version}" in refusal["error"]["message"]

@@ -7,6 +7,8 @@ from clusters.local import LocalCluster
 from clusters.waiting import wait_for
 from upgrade.test_tile_formats import write_granule
 
+from operations.test_limits import write_wide_point
+
 TILE_COUNT = 64
 
 
@@ -85,6 +87,18 @@ def test_background_compaction_keeps_results_and_duplicate_checks(distribution: 
         wait_for_compaction()
         assert paths[0].name not in [tile["tile_id"] for tile in client.list_tiles("granules")]
         xr.testing.assert_equal(client.query(query, progress=False), expected)
+
+
+def test_tile_that_no_compute_node_can_hold_is_left_out(distribution: Path, tmp_path: Path) -> None:
+    cluster = LocalCluster(distribution / "bin/kelvin", tmp_path / "cluster")
+    with cluster.run_nodes("--compute-memory", "8MiB") as client:
+        for index, variable_count in enumerate((1, 2, 3840, 3, 4)):
+            path = write_wide_point(tmp_path / f"{variable_count}.nc", variable_count)
+            client.ingest("points", path, time=f"2026-01-0{index + 1}")
+        error = cluster.run_command("dataset", "compact", "points", status=2)[-1]["error"]
+        assert error["code"] == "too_large"
+        assert "3840.nc" in error["message"]
+        assert cluster.get_status()["uncompacted_tile_count"] == 1
 
 
 def count_replicas(cluster: LocalCluster) -> int:

@@ -1,6 +1,7 @@
 """After a power cut, accepted queries wait for nodes that boot late; so does repair for a node in maintenance."""
 
 import os
+import shutil
 import signal
 import time
 from pathlib import Path
@@ -89,3 +90,23 @@ def test_storage_node_restarts_in_maintenance_without_repair(cluster: LocalClust
         cluster.start_nodes([node_id])
         assert cluster.run_command("cluster", "maintenance", node_id, "--end")[0]["maintenance_seconds"] == 0
         assert cluster.get_status()["under_replicated_tile_count"] == 0
+
+
+def test_storage_node_serves_its_tiles_after_a_start_without_its_disk(cluster: LocalCluster, tmp_path: Path) -> None:
+    with cluster.run_nodes(*create_start_options(storage_count=2, compute_count=1)) as client:
+        cluster.run_command("generate", "swath", "--size", "16", "--tiles", "300")  # over 256, which are read whole
+        expected = client.query(QUERY, progress=False).load()
+        node_id, other_node_id = cluster.list_node_ids("storage")
+        process_ids = cluster.list_process_ids()
+        cluster.kill_processes([process_ids[node_id], process_ids[other_node_id]])
+        data_directory = cluster.directory / "data" / node_id
+        data_directory.rename(tmp_path / "disk")
+        cluster.start_nodes([node_id])
+        assert not any(node_id in tile["replicas"] for tile in client.list_tiles("swath"))
+
+        cluster.kill_processes([cluster.list_process_ids()[node_id]])
+        shutil.rmtree(data_directory)
+        (tmp_path / "disk").rename(data_directory)
+        cluster.start_nodes([node_id])
+        assert all(node_id in tile["replicas"] for tile in client.list_tiles("swath"))
+        xr.testing.assert_equal(client.query(QUERY, progress=False).load(), expected)

@@ -91,7 +91,7 @@ def test_burst_of_queries(client: kelvin.Client, node_size: str) -> None:
 
 
 def test_coordinates_at_the_heap_share(client: kelvin.Client, cluster: LocalCluster, node_size: str) -> None:
-    max_width = (128 << 20) // 32 // 8 - 1  # of a small coordinator
+    max_width = (128 << 20) // 64 // 8 - 1  # of a small coordinator
     query = create_grid_query(max_width, 1)
     with ThreadPoolExecutor(16) as executor:
         # A new client does not know the leader, so followers forward some of the requests.

@@ -58,7 +58,12 @@ def check_metrics_health_and_logs(deployment: Deployment) -> None:
     for source, field in sources.items():
         key = ("kelvin_query_input_bytes_total", source)
         assert after[key] - before[key] == stats[field]
-    assert after["kelvin_feature_level",] == 4
+    assert (
+        after["kelvin_coordinator_calls_total", "commit_upload"]
+        == before["kelvin_coordinator_calls_total", "commit_upload"]
+    )
+    assert after["kelvin_coordinator_calls_total", "heartbeat"] > 0
+    assert after["kelvin_feature_level",] == 6
     for node in deployment.get_nodes("compute"):
         assert after["kelvin_node_memory_budget_bytes", node.id, "compute"] == 64 << 20
         health_url = deployment.get_node_status(node)["http_url"] + "/health"

@@ -25,6 +25,8 @@ class Job:
     core_count: int = 1
     core_share: float = 1
     """The reserved fraction of each of the job's cores. It is below 1 for a job that mostly waits."""
+    core_pool: str = ""
+    """Only jobs of one pool share a core, so that a job with timeouts has no neighbour with many busy threads."""
     memory_gib: int = 1
     estimated_seconds: float = 60
     dependency: str = ""

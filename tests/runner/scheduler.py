@@ -12,6 +12,7 @@ from runner.results import Outcome, Result, classify_skip, read_results
 _POLL_INTERVAL_SECONDS = 0.1
 _SAMPLE_INTERVAL_SECONDS = 2
 _TIMEOUT_FACTOR = 4
+_MAX_NARROW_CORE_COUNT = 4
 _MAX_PRINTED_FAILURES = 10
 _MAX_MESSAGE_CHARACTERS = 4000
 _MAX_LOG_LINES = 60
@@ -52,7 +53,7 @@ class Scheduler:
         return any(result.outcome is Outcome.FAILED for result in self.results[job_name])
 
     def _start_jobs(self, queue: list[Job]) -> None:
-        """Start jobs in order up to the first that does not fit, so that small jobs cannot starve a large one."""
+        """Start jobs in order if they fit. No job passes a wide one, which would otherwise start last."""
         for job in [job for job in queue if not job.dependency or job.dependency in self.results]:
             if job.dependency and self.has_failed(job.dependency):
                 self.results[job.name] = [Result(job.name, Outcome.FAILED, f"the job {job.dependency} failed")]
@@ -62,16 +63,18 @@ class Scheduler:
                 scaled_seconds = job.estimated_seconds * job.core_count / len(cores)
                 timeout_seconds = self._min_timeout_seconds + _TIMEOUT_FACTOR * scaled_seconds
                 self._processes.append(JobProcess(job, cores, timeout_seconds))
-            else:
+            elif job.core_count * job.core_share > _MAX_NARROW_CORE_COUNT:
                 return
+            else:
+                continue
             queue.remove(job)
 
     def _find_free_cores(self, job: Job) -> Sequence[int]:
         """Return the cores for job, or none if it does not fit beside the running jobs."""
-        reserved_shares = {
-            core: sum(process.job.core_share for process in self._processes if core in process.cores)
-            for core in self._cores
-        }
+        reserved_shares = dict.fromkeys(self._cores, 0.0)
+        for process in self._processes:
+            for core in process.cores:
+                reserved_shares[core] += process.job.core_share if process.job.core_pool == job.core_pool else 1
         free_cores = [core for core, share in reserved_shares.items() if share + job.core_share <= 1]
         # Partly reserved cores go first, so that whole ones remain for other jobs.
         free_cores.sort(key=reserved_shares.__getitem__, reverse=True)

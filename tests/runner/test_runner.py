@@ -4,6 +4,8 @@ import itertools
 import json
 import os
 import sys
+from collections.abc import Sequence
+from dataclasses import replace
 from pathlib import Path
 
 import psutil
@@ -12,6 +14,7 @@ import pytest
 from runner import jobs
 from runner.__main__ import print_summary
 from runner.jobs import REPOSITORY, Job, create_pytest_job, discover_jobs, select_jobs
+from runner.processes import JobProcess
 from runner.results import Outcome, Result, classify_skip
 from runner.scheduler import Scheduler
 
@@ -119,11 +122,30 @@ def test_jobs_get_distinct_cores() -> None:
     assert sorted(map(json.loads, logs)) == [[core] for core in CORES]
 
 
-def test_at_most_two_jobs_share_a_core(tmp_path: Path) -> None:
+@pytest.mark.parametrize(("core_pools", "expected_count"), [("aaa", 2), ("ab", 1)])
+def test_at_most_two_jobs_of_one_pool_share_a_core(core_pools: str, expected_count: int, tmp_path: Path) -> None:
     log_file = tmp_path / "events"
     command = ["sh", "-c", 'echo 1 >>"$0"; sleep 3; echo -1 >>"$0"', str(log_file)]
-    run_jobs(*(Job(name=name, command=command, core_count=len(CORES), core_share=0.5) for name in "abc"))
-    assert max(itertools.accumulate(map(int, log_file.read_text().split()))) == 2
+    job = Job(name="", command=command, core_count=len(CORES), core_share=0.5)
+    run_jobs(*(replace(job, name=str(index), core_pool=pool) for index, pool in enumerate(core_pools)))
+    assert max(itertools.accumulate(map(int, log_file.read_text().split()))) == expected_count
+
+
+@pytest.mark.parametrize(("core_count", "expected_order"), [(4, "acb"), (5, "abc")])
+def test_only_a_narrow_job_is_passed(core_count: int, expected_order: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    started_names = []
+
+    def start_process(job: Job, cores: Sequence[int], timeout_seconds: float) -> JobProcess:
+        started_names.append(job.name)
+        process = JobProcess(job, CORES, timeout_seconds)
+        process.cores = cores
+        return process
+
+    monkeypatch.setattr("runner.scheduler.JobProcess", start_process)
+    core_counts = {"a": 2, "b": core_count, "c": 1}
+    job_list = [Job(name=name, command=["true"], core_count=count) for name, count in core_counts.items()]
+    Scheduler(range(5), memory_gib=8).run_jobs(job_list)
+    assert "".join(started_names) == expected_order
 
 
 def test_every_java_test_class_is_in_one_job() -> None:

@@ -1,7 +1,6 @@
 import dataclasses
 import functools
 import shutil
-import subprocess
 from collections.abc import Callable
 from pathlib import Path
 
@@ -10,21 +9,14 @@ from clusters.base import select_distribution
 from clusters.local import LocalCluster
 
 from kelvin.ingest import find_command
-from upgrade.release_data import RELEASE_COMMITS, SEGMENT_COMMITS, ReleaseData, write_release_data
-
-
-def extract_sources(commit: str, directory: Path) -> Path:
-    archive = subprocess.run(["git", "archive", commit], cwd=Path(__file__).parents[2], capture_output=True)
-    if archive.returncode != 0:
-        pytest.skip(f"the Git history lacks {commit}: {archive.stderr.decode()}")
-    subprocess.run(["tar", "-x", "-C", directory], input=archive.stdout, check=True)
-    return directory
+from upgrade.release_data import ReleaseData, write_release_data
+from upgrade.releases import RELEASE_COMMITS, SEGMENT_COMMITS, build_release
 
 
 @pytest.fixture(scope="session", params=SEGMENT_COMMITS + RELEASE_COMMITS[:3])
-def release_sources(request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFactory) -> Path:
+def release_sources(request: pytest.FixtureRequest) -> Path:
     """The files of a recent release."""
-    return extract_sources(request.param, tmp_path_factory.mktemp("sources"))
+    return build_release(request.param)
 
 
 def pytest_generate_tests(metafunc: pytest.Metafunc) -> None:
@@ -36,7 +28,7 @@ def pytest_generate_tests(metafunc: pytest.Metafunc) -> None:
 
 @pytest.fixture(scope="session")
 def get_release_data(tmp_path_factory: pytest.TempPathFactory) -> Callable[[str], ReleaseData]:
-    """Builds and runs each release once."""
+    """Runs each release once."""
     return functools.cache(lambda commit: create_release_data(commit, tmp_path_factory))
 
 
@@ -46,8 +38,7 @@ def release_data(get_release_data: Callable[[str], ReleaseData], release_commit:
 
 
 def create_release_data(commit: str, tmp_path_factory: pytest.TempPathFactory) -> ReleaseData:
-    sources = extract_sources(commit, tmp_path_factory.mktemp("release"))
-    data = write_release_data(sources / "kelvin", tmp_path_factory.mktemp("release-data"), commit in SEGMENT_COMMITS)
+    data = write_release_data(commit, tmp_path_factory.mktemp("release-data"))
     shutil.copytree(data.cluster.directory, data.cluster.directory.with_name("original"))
     return data
 

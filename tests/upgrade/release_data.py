@@ -8,12 +8,7 @@ import xarray as xr
 from clusters.local import LocalCluster
 
 from kelvin.transport import JsonObject
-
-RELEASE_COMMITS = ("d27fe60c", "4cb9b28", "d6359ce", "20aa34f")
-"""The releases without segments, the latest first."""
-
-SEGMENT_COMMITS = ("311653c5",)
-"""The releases that write segments."""
+from upgrade.releases import SEGMENT_FEATURE_LEVELS, build_release
 
 DATASETS = ("swath", "points", "grid")
 """Each is named after the layout of its tiles."""
@@ -48,16 +43,17 @@ class ReleaseData:
     results: list[StoredResult]
 
 
-def write_release_data(command: Path, directory: Path, has_segments: bool) -> ReleaseData:
+def write_release_data(commit: str, directory: Path) -> ReleaseData:
     """Store tiles, a deletion, a user, results and a backup, and stop the cluster."""
-    cluster = LocalCluster(command, directory / "cluster")
+    cluster = LocalCluster(build_release(commit) / "kelvin", directory / "cluster")
     backup_file = directory / "catalog.backup"
-    options = ["--set", "max_feature_level=3", "--set", "segment_bytes=256KiB"] if has_segments else []
+    segment_level = SEGMENT_FEATURE_LEVELS.get(commit)
+    options = ["--set", f"max_feature_level={segment_level}", "--set", "segment_bytes=256KiB"] if segment_level else []
     with cluster.run_nodes(*options):
         for dataset in DATASETS:
             cluster.run_command("generate", dataset, "--layout", dataset, "--tiles", "12", "--size", "96")
         results = [_run_query(cluster, dataset, _STABLE_AGGREGATES) for dataset in DATASETS]
-        for dataset in DATASETS[:2] if has_segments else ():
+        for dataset in DATASETS[:2] if segment_level else ():
             cluster.run_command("dataset", "compact", dataset)
         deleted_tile = cluster.run_command("dataset", "tiles", "swath")[0]
         cluster.run_command("dataset", "delete-tile", "swath", deleted_tile["tile_id"])

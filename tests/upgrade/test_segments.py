@@ -1,4 +1,4 @@
-"""The segments of format 3 that release 0.5.0 wrote. Its other formats are those of test_upgrade."""
+"""The segments of format 3 and 4 that releases 0.5.0 and 0.6.0 wrote. Their other formats are those of test_upgrade."""
 
 import shutil
 
@@ -7,26 +7,29 @@ from clusters.local import LocalCluster
 from clusters.tile_files import get_format_version
 from clusters.waiting import wait_for
 
-from upgrade.release_data import DATASETS, SEGMENT_COMMITS, ReleaseData
+from upgrade.release_data import DATASETS, ReleaseData
+from upgrade.releases import LATEST_FEATURE_LEVEL, SEGMENT_COMMITS
 from upgrade.test_upgrade import assert_stored_results, assert_tiles
 
 TESTED_COMMITS = SEGMENT_COMMITS
 
-_LATEST_LEVEL = 4
+_FORMAT_VERSIONS = {"4f9e2dde": 4, "311653c5": 3}
 
 
 @pytest.mark.parametrize("catalog_source", ["raft_log", "backup"])
 def test_segments_are_read_repaired_and_rewritten(
-    cluster: LocalCluster, release_data: ReleaseData, catalog_source: str
+    cluster: LocalCluster, release_data: ReleaseData, release_commit: str, catalog_source: str
 ) -> None:
     tile_directory = cluster.directory / "data/storage-1/tiles"
     contents = {path: path.read_bytes() for path in tile_directory.glob("*/*")}
-    assert 3 in map(get_format_version, contents.values())
+    format_version = _FORMAT_VERSIONS[release_commit]
+    segment_paths = [path for path, content in contents.items() if get_format_version(content) == format_version]
+    assert segment_paths
     shutil.rmtree(tile_directory)
     if catalog_source == "backup":
         cluster.restore_backup(release_data.backup_file)
-    with cluster.run_nodes("--set", f"max_feature_level={_LATEST_LEVEL}") as client:
-        wait_for(lambda: cluster.get_status()["feature_level"] == _LATEST_LEVEL, "the feature level has risen")
+    with cluster.run_nodes("--set", f"max_feature_level={LATEST_FEATURE_LEVEL}") as client:
+        wait_for(lambda: cluster.get_status()["feature_level"] == LATEST_FEATURE_LEVEL, "the feature level has risen")
         assert_stored_results(client, release_data)
         assert_tiles(client, release_data)
         if catalog_source == "backup":
@@ -41,6 +44,5 @@ def test_segments_are_read_repaired_and_rewritten(
         for tile in list(client.list_tiles("swath")):
             if tile["tile_id"] not in old_ids:
                 client.delete_tile("swath", tile["tile_id"])
-        rewritten_paths = [path for path, content in contents.items() if get_format_version(content) == 3]
-        wait_for(lambda: not all(path.exists() for path in rewritten_paths), "a segment of format 3 is rewritten")
+        wait_for(lambda: not all(path.exists() for path in segment_paths), "a segment of the release is rewritten")
         assert_tiles(client, release_data)

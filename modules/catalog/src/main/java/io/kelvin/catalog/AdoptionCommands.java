@@ -7,6 +7,7 @@ import io.kelvin.protocol.proto.StoredSegment;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -83,7 +84,7 @@ record AdoptionCommands(
       Segment known = tile.getFiles().findSegment(blobId);
       SegmentContent content =
           known != null && known.getRetiredVersion() == 0
-              ? known.getContent()
+              ? known.toContent()
               : newContents.getOrDefault(blobId, SegmentContent.getDefaultInstance());
       int index = Collections.binarySearch(content.getMemberVersionsList(), tile.getVersion());
       areAllUsable &= index >= 0;
@@ -125,7 +126,7 @@ record AdoptionCommands(
     }
     // A deleted file would count as an unavailable tile until collection is enabled.
     if (tile.hasFile() && tiles.getReplicas(tile).length == 0) {
-      tiles.releaseFile(tile);
+      tiles.releaseFiles(List.of(tile));
       blobIds.markReleased(tile.getBlobId());
     }
     for (Segment segment : tile.getFiles().findSegmentsOf(tile.getVersion())) {

@@ -23,8 +23,10 @@ import io.kelvin.protocol.proto.UserRecord;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongPredicate;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads of the replicated state, on the event loop that applies its commands. A read is current
@@ -53,6 +55,22 @@ public interface Catalog {
 
     boolean isDone();
   }
+
+  /** Follows the numbers of tiles of the replica sets. */
+  interface ReplicaSetWatcher {
+    /**
+     * Passes each change since the previous call to {@code visitor}, as a set and a difference.
+     * Returns false, and passes none, at the first call or if there were too many.
+     */
+    boolean visitChanges(ObjIntConsumer<int[]> visitor);
+  }
+
+  /**
+   * One step of a search of segments.
+   *
+   * @param lastBlobId after which the search continues, or null at its end
+   */
+  record SegmentPage(List<SegmentRecord> segments, @Nullable Long lastBlobId) {}
 
   /** Every id below {@code blobId} had been allocated at {@code runningTimeMillis}. */
   record Allocation(long runningTimeMillis, long blobId) {}
@@ -152,9 +170,11 @@ public interface Catalog {
 
   /**
    * Returns at most {@code limit} segments of the present layout above {@code afterBlobId}, in
-   * order of id.
+   * order of id and after bounded work: those that have a purged member, or whose earliest time
+   * passes {@code minTimeFilter}.
    */
-  List<SegmentRecord> listSegments(String dataset, long afterBlobId, int limit);
+  SegmentPage findSegments(
+      String dataset, long afterBlobId, LongPredicate minTimeFilter, int limit);
 
   /**
    * Returns at most {@code limit} tiles above {@code afterVersion} that count in {@code
@@ -206,6 +226,17 @@ public interface Catalog {
 
   /** Passes each distinct replica set of the retained tiles, with its number of tiles. */
   void visitReplicaSets(ObjIntConsumer<int[]> visitor);
+
+  /** Returns the number of distinct replica sets of the retained tiles. */
+  int getReplicaSetCount();
+
+  ReplicaSetWatcher createReplicaSetWatcher();
+
+  /**
+   * Estimates the heap of the retained tiles and segments, and of the segments that compacting the
+   * tiles into files of {@code segmentBytes} would add.
+   */
+  long estimateHeapBytes(long segmentBytes);
 
   /** Returns the first blob id that has not been reserved. */
   long getNextBlobId();

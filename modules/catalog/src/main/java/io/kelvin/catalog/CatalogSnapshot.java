@@ -9,30 +9,36 @@ import java.io.SequenceInputStream;
 import java.util.Enumeration;
 import java.util.Iterator;
 import java.util.List;
-import java.util.function.Supplier;
 
 /** The catalog at one instant. Any thread can encode it, any number of times. */
 public final class CatalogSnapshot implements ReplicatedState.Snapshot {
-  private final byte[] header;
-  private final List<Supplier<byte[]>> frames;
+  /** A part of the state that no later command changes. */
+  interface Frame {
+    byte[] encodeFrame(int featureLevel);
+  }
 
-  CatalogSnapshot(int featureLevel, List<Supplier<byte[]>> frames) {
+  private final int featureLevel;
+  private final byte[] header;
+  private final List<Frame> frames;
+
+  CatalogSnapshot(int featureLevel, List<Frame> frames) {
     header = SnapshotFrames.encodeHeader(featureLevel);
+    this.featureLevel = featureLevel;
     this.frames = frames;
   }
 
   @Override
   public void writeTo(OutputStream output) throws IOException {
     output.write(header);
-    for (Supplier<byte[]> frame : frames) {
-      SnapshotFrames.writeFrame(output, frame.get());
+    for (Frame frame : frames) {
+      SnapshotFrames.writeFrame(output, frame.encodeFrame(featureLevel));
     }
   }
 
   /** Returns the bytes of {@link #writeTo}, of which it holds one frame at a time. */
   @SuppressWarnings("JdkObsolete") // SequenceInputStream takes no Iterator.
   public InputStream openStream() {
-    Iterator<Supplier<byte[]>> remaining = frames.iterator();
+    Iterator<Frame> remaining = frames.iterator();
     Enumeration<InputStream> parts =
         new Enumeration<>() {
           private boolean isAtHeader = true;
@@ -48,7 +54,8 @@ public final class CatalogSnapshot implements ReplicatedState.Snapshot {
               isAtHeader = false;
               return new ByteArrayInputStream(header);
             }
-            return SnapshotFrames.encodeFrame(remaining.next().get()).newInput();
+            return SnapshotFrames.encodeFrame(remaining.next().encodeFrame(featureLevel))
+                .newInput();
           }
         };
     return new SequenceInputStream(parts);

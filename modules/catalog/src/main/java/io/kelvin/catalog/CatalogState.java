@@ -38,6 +38,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -206,6 +207,11 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
   @Override
   public CatalogSnapshot captureSnapshot() {
     return tables.captureSnapshot();
+  }
+
+  @Override
+  public void discardState() {
+    tables = new CatalogTables();
   }
 
   @Override
@@ -383,24 +389,22 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
   @Override
   public long countMembersLostInRestore() {
     return tables.tiles.getDatasets().values().stream()
-        .flatMap(dataset -> dataset.files().getSegmentsFrom(Long.MIN_VALUE).stream())
+        .flatMap(dataset -> dataset.files().getSegments().streamSegments())
         .filter(Segment::hasPurgedMember)
-        .flatMap(segment -> segment.getContent().getMemberVersionsList().stream())
+        .flatMap(segment -> segment.toContent().getMemberVersionsList().stream())
         .filter(tables.history::isLostInRestore)
         .distinct()
         .count();
   }
 
   @Override
-  public List<SegmentRecord> listSegments(String dataset, long afterBlobId, int limit) {
+  public SegmentPage findSegments(
+      String dataset, long afterBlobId, LongPredicate minTimeFilter, int limit) {
     return lookUpDataset(dataset)
-        .map(found -> found.files().getSegmentsFrom(afterBlobId + 1))
-        .orElse(List.of())
-        .stream()
-        .filter(segment -> segment.getRetiredVersion() == 0)
-        .limit(limit)
-        .map(tables.tiles.getSegments()::toRecord)
-        .toList();
+        .map(
+            found ->
+                tables.tiles.getSegments().findSegments(found, afterBlobId, minTimeFilter, limit))
+        .orElse(new SegmentPage(List.of(), null));
   }
 
   @Override
@@ -439,7 +443,7 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
 
   @Override
   public List<TileRecord> listLiveTiles(String dataset, long afterVersion, int limit) {
-    return findTiles(dataset, afterVersion, limit, Tile::isLive).stream()
+    return findTiles(dataset, afterVersion, limit, _ -> true, Tile::isLive).stream()
         .map(tables.tiles::toRecord)
         .toList();
   }
@@ -447,7 +451,11 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
   @Override
   public List<TileRecord> listUncompactedTiles(String dataset, long afterVersion, int limit) {
     return findTiles(
-            dataset, afterVersion, limit, tile -> tile.hasFile() && tile.awaitsCompaction())
+            dataset,
+            afterVersion,
+            limit,
+            RowBlock::hasFiles,
+            tile -> tile.hasFile() && tile.awaitsCompaction())
         .stream()
         .map(
             tile ->
@@ -456,13 +464,20 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
   }
 
   private List<Tile> findTiles(
-      String datasetName, long afterVersion, int limit, Predicate<Tile> filter) {
+      String datasetName,
+      long afterVersion,
+      int limit,
+      Predicate<RowBlock> blockFilter,
+      Predicate<Tile> filter) {
     List<Tile> found = new ArrayList<>();
     Dataset dataset = tables.tiles.getDatasets().get(datasetName);
     if (dataset == null || afterVersion >= getVersion()) {
       return found;
     }
     for (NumberedBlock owner : dataset.getBlocksFrom(afterVersion)) {
+      if (!blockFilter.test(owner.block())) {
+        continue;
+      }
       for (int row = owner.block().findRow(afterVersion + 1);
           row < owner.block().getRowCount();
           row++) {
@@ -515,6 +530,21 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
   @Override
   public void visitReplicaSets(ObjIntConsumer<int[]> visitor) {
     tables.tiles.getReplicaSets().visitSets(visitor);
+  }
+
+  @Override
+  public int getReplicaSetCount() {
+    return tables.tiles.getReplicaSets().getUsedSetCount();
+  }
+
+  @Override
+  public ReplicaSetWatcher createReplicaSetWatcher() {
+    return new ReplicaSetChanges.Watcher(() -> tables.tiles.getReplicaSets());
+  }
+
+  @Override
+  public long estimateHeapBytes(long segmentBytes) {
+    return tables.tiles.estimateHeapBytes(segmentBytes);
   }
 
   @Override

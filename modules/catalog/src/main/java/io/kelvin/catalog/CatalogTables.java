@@ -1,5 +1,6 @@
 package io.kelvin.catalog;
 
+import com.google.protobuf.MessageLite;
 import io.kelvin.protocol.proto.QueryRecord;
 import io.kelvin.protocol.proto.Retention;
 import io.kelvin.protocol.proto.StoredCatalog;
@@ -9,7 +10,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Supplier;
 
 /**
  * Everything that the catalog stores, and its snapshot format. The {@link SnapshotFrames frames} of
@@ -51,22 +51,24 @@ final class CatalogTables {
     nodes.save(stored);
     tiles.getReplicaSets().save(stored);
 
-    List<Supplier<byte[]>> frames = new ArrayList<>();
-    frames.add(stored.build()::toByteArray);
-    queryRecords.forEach(query -> frames.add(query::toByteArray));
+    List<CatalogSnapshot.Frame> frames = new ArrayList<>();
+    frames.add(createFrame(stored.build()));
+    queryRecords.forEach(query -> frames.add(createFrame(query)));
     for (Dataset dataset : tiles.getDatasets().values()) {
       StoredDataset.Builder header =
           dataset.summary().save().setSegmentCount(dataset.blocks().size());
       if (dataset.files().getVersion() != 0) {
         header.setFileLayout(dataset.files().save());
       }
-      frames.add(header.build()::toByteArray);
+      frames.add(createFrame(header.build()));
       dataset.blocks().values().forEach(owner -> frames.add(owner.block().capture()));
-      for (Segment segment : dataset.files().getSegmentsFrom(Long.MIN_VALUE)) {
-        frames.add(() -> segment.save().toByteArray());
-      }
+      dataset.files().getSegments().copyTo(frames);
     }
     return new CatalogSnapshot(nodes.getFeatureLevel(), frames);
+  }
+
+  private static CatalogSnapshot.Frame createFrame(MessageLite message) {
+    return _ -> message.toByteArray();
   }
 
   /** Reads a snapshot; fails with CORRUPT_DATA if it is damaged or of another format version. */

@@ -5,31 +5,37 @@ import io.kelvin.core.Grid;
 import io.kelvin.protocol.proto.FileLayout;
 import io.kelvin.protocol.proto.StoredFileLayout;
 import java.util.ArrayList;
-import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The segments of one dataset, its retired files, and their totals. */
 final class DatasetFiles {
+  /** {@link #batchesByMemberRange} has ranges of 2 to this power versions. */
+  private static final int MEMBER_RANGE_LOG2 = 12;
+
   private record RetiredFile(long version, long blobId) {}
 
   /** The segments that one swap has added. Its bounds let a search skip them all. */
   private static final class Batch {
-    final NavigableMap<Long, Segment> segments = new TreeMap<>();
+    final SegmentMap segments = new SegmentMap();
+    final Set<Long> memberRanges = new HashSet<>();
     long minMemberVersion = Long.MAX_VALUE;
     long maxMemberVersion;
     @Nullable Bounds bounds;
 
     void putSegment(Segment segment) {
-      segments.put(segment.getBlobId(), segment);
+      segments.addSegment(segment);
       minMemberVersion = Math.min(minMemberVersion, segment.getMemberVersion(0));
       maxMemberVersion =
           Math.max(maxMemberVersion, segment.getMemberVersion(segment.getMemberCount() - 1));
@@ -40,8 +46,12 @@ final class DatasetFiles {
     }
   }
 
-  private final NavigableMap<Long, Segment> segmentsByBlobId = new TreeMap<>();
+  private final SegmentMap segments = new SegmentMap();
   private final NavigableMap<Long, Batch> batchesByVersion = new TreeMap<>();
+
+  /** The batches that have had a member in each range of versions, by their own version. */
+  private final Map<Long, NavigableMap<Long, Batch>> batchesByMemberRange = new HashMap<>();
+
   private final NavigableSet<RetiredFile> retiredFiles =
       new TreeSet<>(
           Comparator.comparingLong(RetiredFile::version).thenComparingLong(RetiredFile::blobId));
@@ -72,6 +82,10 @@ final class DatasetFiles {
     return totals.setRetiredFileCount(retiredFiles.size()).build();
   }
 
+  long getUncompactedBytes() {
+    return totals.getUncompactedBytes();
+  }
+
   void addUncompactedTiles(int delta, long length) {
     totals
         .setUncompactedTileCount(totals.getUncompactedTileCount() + delta)
@@ -79,21 +93,24 @@ final class DatasetFiles {
   }
 
   @Nullable Segment findSegment(long blobId) {
-    return segmentsByBlobId.get(blobId);
+    return segments.findSegment(blobId);
   }
 
-  /** Returns the segments from {@code firstBlobId} on, including the retired ones. */
-  Collection<Segment> getSegmentsFrom(long firstBlobId) {
-    return segmentsByBlobId.tailMap(firstBlobId, true).values();
+  /** Includes the retired ones. The caller must not change them. */
+  SegmentMap getSegments() {
+    return segments;
   }
 
   /** Returns the segments in which the member counts, including the retired ones. */
   List<Segment> findSegmentsOf(long memberVersion) {
-    return batchesByVersion.tailMap(memberVersion, false).values().stream()
+    return batchesByMemberRange
+        .getOrDefault(memberVersion >> MEMBER_RANGE_LOG2, Collections.emptyNavigableMap())
+        .values()
+        .stream()
         .filter(
             batch ->
                 batch.minMemberVersion <= memberVersion && memberVersion <= batch.maxMemberVersion)
-        .flatMap(batch -> batch.segments.values().stream())
+        .flatMap(batch -> batch.segments.streamSegments())
         .filter(segment -> segment.countsMember(memberVersion))
         .toList();
   }
@@ -101,18 +118,37 @@ final class DatasetFiles {
   /**
    * Returns the layout's segments that intersect {@code grid} and have a member of the snapshot.
    */
-  Stream<Segment> selectSegments(Grid grid, long snapshotVersion, long layoutVersion) {
-    return batchesByVersion.headMap(layoutVersion, true).values().stream()
-        .filter(batch -> batch.bounds != null && grid.intersects(batch.bounds))
-        .flatMap(batch -> batch.segments.values().stream())
-        .filter(segment -> segment.isInLayout(layoutVersion))
-        .filter(segment -> segment.getBounds() != null && grid.intersects(segment.getBounds()))
-        .filter(segment -> segment.hasMemberBetween(0, snapshotVersion, snapshotVersion));
+  List<Segment> selectSegments(Grid grid, long snapshotVersion, long layoutVersion) {
+    List<Segment> selected = new ArrayList<>();
+    for (Batch batch : batchesByVersion.headMap(layoutVersion, true).values()) {
+      if (batch.bounds != null && grid.intersects(batch.bounds)) {
+        batch.segments.visitSegments(
+            grid,
+            segment -> {
+              if (segment.isInLayout(layoutVersion)
+                  && segment.hasMemberBetween(0, snapshotVersion, snapshotVersion)) {
+                selected.add(segment);
+              }
+            });
+      }
+    }
+    return selected;
   }
 
   void addSegment(Segment segment) {
-    segmentsByBlobId.put(segment.getBlobId(), segment);
-    batchesByVersion.computeIfAbsent(segment.getVersion(), _ -> new Batch()).putSegment(segment);
+    segments.addSegment(segment);
+    Batch batch = batchesByVersion.computeIfAbsent(segment.getVersion(), _ -> new Batch());
+    batch.putSegment(segment);
+    long previousRange = -1;
+    for (int index = 0; index < segment.getMemberCount(); index++) {
+      long range = segment.getMemberVersion(index) >> MEMBER_RANGE_LOG2;
+      if (range != previousRange && batch.memberRanges.add(range)) {
+        batchesByMemberRange
+            .computeIfAbsent(range, _ -> new TreeMap<>())
+            .put(segment.getVersion(), batch);
+      }
+      previousRange = range;
+    }
     if (segment.getRetiredVersion() != 0) {
       retiredFiles.add(new RetiredFile(segment.getRetiredVersion(), segment.getBlobId()));
     } else {
@@ -121,13 +157,20 @@ final class DatasetFiles {
   }
 
   void removeSegment(Segment segment) {
-    segmentsByBlobId.remove(segment.getBlobId());
-    batchesByVersion.computeIfPresent(
-        segment.getVersion(),
-        (_, batch) -> {
-          batch.segments.remove(segment.getBlobId());
-          return batch.segments.isEmpty() ? null : batch;
-        });
+    segments.removeSegment(segment.getBlobId());
+    Batch batch = Objects.requireNonNull(batchesByVersion.get(segment.getVersion()));
+    batch.segments.removeSegment(segment.getBlobId());
+    if (batch.segments.getSize() == 0) {
+      batchesByVersion.remove(segment.getVersion());
+      for (long range : batch.memberRanges) {
+        batchesByMemberRange.computeIfPresent(
+            range,
+            (_, batches) -> {
+              batches.remove(segment.getVersion());
+              return batches.isEmpty() ? null : batches;
+            });
+      }
+    }
     if (segment.getRetiredVersion() != 0) {
       retiredFiles.remove(new RetiredFile(segment.getRetiredVersion(), segment.getBlobId()));
     } else {
@@ -138,7 +181,7 @@ final class DatasetFiles {
   private void addToTotals(Segment segment, int delta) {
     totals
         .setSegmentCount(totals.getSegmentCount() + delta)
-        .setSegmentBytes(totals.getSegmentBytes() + delta * segment.getContent().getLength())
+        .setSegmentBytes(totals.getSegmentBytes() + delta * segment.getLength())
         .setSegmentReadingCount(totals.getSegmentReadingCount() + delta * segment.getReadingCount())
         .setStaleSegmentCount(
             totals.getStaleSegmentCount() + (segment.hasPurgedMember() ? delta : 0));
@@ -185,7 +228,9 @@ final class DatasetFiles {
                 file.version(),
                 file.version() > oldestVersion,
                 new ArrayList<>(),
-                batch == null ? List.of() : List.copyOf(batch.segments.keySet())));
+                batch == null
+                    ? List.of()
+                    : batch.segments.streamSegments().map(Segment::getBlobId).toList()));
       }
       swaps.getLast().inputBlobIds().add(file.blobId());
     }
@@ -201,7 +246,7 @@ final class DatasetFiles {
         StoredFileLayout.newBuilder()
             .setVersion(getVersion())
             .setOldestVersion(oldestVersion)
-            .setSegmentCount(segmentsByBlobId.size());
+            .setSegmentCount(segments.getSize());
     for (RetiredFile file : retiredFiles) {
       if (retiredVersionsByTile.containsKey(file.blobId())) {
         stored.addRetiredTileBlobIds(file.blobId()).addRetiredTileVersions(file.version());

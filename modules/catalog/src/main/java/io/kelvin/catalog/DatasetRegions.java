@@ -67,7 +67,7 @@ final class DatasetRegions {
     TileUnits units = new TileUnits();
     long tileInterval = getSamplingInterval(layout.getUncompactedTileCount());
     for (Dataset.NumberedBlock owner : dataset.blocks().values()) {
-      for (int row = 0; row < owner.block().getRowCount(); row++) {
+      for (int row = 0; owner.block().hasFiles() && row < owner.block().getRowCount(); row++) {
         if (owner.block().hasFile(row) && isSampled(owner.block().getBlobId(row), tileInterval)) {
           Tile tile = new Tile(owner, row);
           if (tile.awaitsCompaction()) {
@@ -77,11 +77,14 @@ final class DatasetRegions {
       }
     }
     long segmentInterval = getSamplingInterval(layout.getSegmentCount());
-    for (Segment segment : dataset.files().getSegmentsFrom(Long.MIN_VALUE)) {
-      if (segment.getRetiredVersion() == 0 && isSampled(segment.getBlobId(), segmentInterval)) {
-        addUnits(builder, units, segment, segmentInterval);
-      }
-    }
+    dataset
+        .files()
+        .getSegments()
+        .streamSegments()
+        .filter(
+            segment ->
+                segment.getRetiredVersion() == 0 && isSampled(segment.getBlobId(), segmentInterval))
+        .forEach(segment -> addUnits(builder, units, segment, segmentInterval));
     return builder;
   }
 

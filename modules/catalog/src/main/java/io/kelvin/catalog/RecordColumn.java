@@ -1,15 +1,18 @@
 package io.kelvin.catalog;
 
 import com.google.protobuf.CodedInputStream;
+import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /**
- * Append-only byte strings, one per row. They are stored in pages of about 100 KB, because G1 would
- * round one large array up to whole regions.
+ * Byte strings, one per row. They are stored in pages of about 100 KB, because G1 would round one
+ * large array up to whole regions.
  */
 final class RecordColumn {
   private static final int ROWS_PER_PAGE = 256;
@@ -21,8 +24,11 @@ final class RecordColumn {
 
   private final List<byte[]> pages = new ArrayList<>();
 
+  private long byteCount;
+
   void append(byte[] record) {
     int row = rowCount++;
+    byteCount += record.length;
     if (row == ends.length) {
       ends = Arrays.copyOf(ends, Math.max(4, 2 * row));
     }
@@ -38,6 +44,28 @@ final class RecordColumn {
       pages.set(pages.size() - 1, page);
     }
     System.arraycopy(record, 0, page, getStart(row), record.length);
+  }
+
+  /** Copies each page that changes, so that captured views keep their records. */
+  void replaceRecords(BitSet rows, IntFunction<byte[]> createRecord) {
+    int[] newEnds = ends.clone();
+    for (int first = rows.nextSetBit(0); first >= 0; ) {
+      int page = first / ROWS_PER_PAGE;
+      int endRow = Math.min(rowCount, (page + 1) * ROWS_PER_PAGE);
+      ByteArrayOutputStream output = new ByteArrayOutputStream(getPageLength(page));
+      for (int row = page * ROWS_PER_PAGE; row < endRow; row++) {
+        output.writeBytes(rows.get(row) ? createRecord.apply(row) : copyRecord(row));
+        newEnds[row] = output.size();
+      }
+      byteCount += output.size() - getPageLength(page);
+      pages.set(page, output.toByteArray());
+      first = rows.nextSetBit(endRow);
+    }
+    ends = newEnds;
+  }
+
+  long getByteCount() {
+    return byteCount;
   }
 
   CodedInputStream openRecord(int row) {
@@ -57,7 +85,7 @@ final class RecordColumn {
     return ends[Math.min(rowCount, (page + 1) * ROWS_PER_PAGE) - 1];
   }
 
-  /** Returns a view of the present rows, which later appends do not change. */
+  /** Returns a view of the present rows, which later changes do not affect. */
   RecordColumn capture() {
     RecordColumn view = new RecordColumn();
     view.rowCount = rowCount;
@@ -89,6 +117,7 @@ final class RecordColumn {
     for (int page = 0; page < Math.ceilDiv(rowCount, ROWS_PER_PAGE); page++) {
       column.pages.add(new byte[column.getPageLength(page)]);
       input.get(column.pages.getLast());
+      column.byteCount += column.getPageLength(page);
     }
     return column;
   }

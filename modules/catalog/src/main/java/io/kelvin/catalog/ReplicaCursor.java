@@ -49,7 +49,9 @@ final class ReplicaCursor implements Catalog.TileCursor {
       }
       for (NumberedBlock owner : dataset.getBlocksFrom(nextVersion)) {
         RowBlock block = owner.block();
-        for (int row = block.findRow(nextVersion); row < block.getRowCount(); row++) {
+        for (int row = block.findRow(nextVersion);
+            block.hasFiles() && row < block.getRowCount();
+            row++) {
           if (records.size() >= limit || ++scannedCount > MAX_SCANNED_ROW_COUNT) {
             nextVersion = block.getVersion(row);
             return records;
@@ -60,7 +62,7 @@ final class ReplicaCursor implements Catalog.TileCursor {
         }
       }
       nextVersion = Long.MAX_VALUE;
-      for (Segment segment : dataset.files().getSegmentsFrom(nextSegmentId)) {
+      for (Segment segment : dataset.files().getSegments().getSegmentsFrom(nextSegmentId)) {
         scannedCount += ROWS_PER_SEGMENT;
         if (records.size() >= limit || scannedCount > MAX_SCANNED_ROW_COUNT) {
           nextSegmentId = segment.getBlobId();

@@ -14,11 +14,16 @@ import java.util.stream.IntStream;
  * evaluated once per set instead of once per tile.
  */
 final class ReplicaSets {
+  /** A set of three nodes, with its entries in the list, the index and the counts. */
+  private static final int HEAP_BYTES_PER_SET = 56;
+
   private final List<int[]> sets = new ArrayList<>();
   private final HandleIndex index = new HandleIndex();
+  private final ReplicaSetChanges changes = new ReplicaSetChanges();
   private int[] tileCounts = new int[16];
   private long[] replicaCountsByNode = {};
   private long[] replicaBytesByNode = {};
+  private int usedSetCount;
 
   /** Returns the id of the set with the given ascending {@code nodeNumbers}. */
   int intern(int[] nodeNumbers) {
@@ -45,7 +50,9 @@ final class ReplicaSets {
 
   /** Records that {@code delta} more tiles of {@code length} bytes have the set {@code id}. */
   void addTiles(int id, int delta, long length) {
+    usedSetCount += Integer.signum(tileCounts[id] + delta) - Integer.signum(tileCounts[id]);
     tileCounts[id] += delta;
+    changes.addChange(id, delta);
     for (int nodeNumber : sets.get(id)) {
       if (nodeNumber >= replicaCountsByNode.length) {
         replicaCountsByNode = Arrays.copyOf(replicaCountsByNode, 2 * nodeNumber + 1);
@@ -54,6 +61,19 @@ final class ReplicaSets {
       replicaCountsByNode[nodeNumber] += delta;
       replicaBytesByNode[nodeNumber] += delta * length;
     }
+  }
+
+  /** Returns the number of sets that a tile has. */
+  int getUsedSetCount() {
+    return usedSetCount;
+  }
+
+  ReplicaSetChanges getChanges() {
+    return changes;
+  }
+
+  long estimateHeapBytes() {
+    return (long) sets.size() * HEAP_BYTES_PER_SET;
   }
 
   /** Passes each set that a tile has to {@code visitor}, with its number of tiles. */

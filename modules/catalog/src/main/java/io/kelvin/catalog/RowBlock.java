@@ -8,9 +8,9 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntConsumer;
 import java.util.function.ObjIntConsumer;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,8 +32,12 @@ final class RowBlock {
   private static final long[] NO_VALUES = {};
   private static final int BYTES_PER_ROW = 5 * Long.BYTES + 2 * Integer.BYTES;
 
+  /** A row's part of the search index and of four hash indexes, and the end of its record. */
+  private static final int INDEX_BYTES_PER_ROW = 76;
+
   private int rowCount;
   private int purgedCount;
+  private int fileCount;
   private long[] versions = NO_VALUES;
   private long[] blobIds = NO_VALUES;
   private long[] boxes = NO_VALUES;
@@ -80,6 +84,7 @@ final class RowBlock {
     tileIdHashes[row] = tileIdHash;
     replicaSetIds[row] = replicaSetId;
     records.append(record);
+    fileCount += hasFile(row) ? 1 : 0;
     if (rowCount == CAPACITY) {
       seal();
     }
@@ -146,7 +151,7 @@ final class RowBlock {
   }
 
   /** Passes each section of the row to {@code visitor}, and returns the tile's index length. */
-  int visitSections(int row, TileDetails.SectionVisitor visitor) {
+  int visitSections(int row, SectionedFile.SectionVisitor visitor) {
     return TileDetails.decodeSections(records.openRecord(row), minTimes[row], visitor);
   }
 
@@ -156,6 +161,7 @@ final class RowBlock {
 
   void setReplicaSetId(int row, int replicaSetId) {
     unshareColumns();
+    fileCount += (replicaSetId >= 0 ? 1 : 0) - (hasFile(row) ? 1 : 0);
     replicaSetIds[row] = replicaSetId;
   }
 
@@ -202,8 +208,35 @@ final class RowBlock {
     return replicaSetIds[row] >= 0;
   }
 
-  void markReleased(int row) {
-    setReplicaSetId(row, RELEASED);
+  /** Returns whether some row {@link #hasFile}. */
+  boolean hasFiles() {
+    return fileCount > 0;
+  }
+
+  void markReleased(BitSet rows) {
+    rows.stream().forEach(row -> setReplicaSetId(row, RELEASED));
+    mergeSections(rows.stream());
+  }
+
+  /** Nothing reads a released file, so its row needs only the sections' totals and their union. */
+  private void mergeSections(IntStream releasedRows) {
+    BitSet rows = new BitSet();
+    releasedRows
+        .filter(row -> TileDetails.decodeSectionCount(records.openRecord(row)) > 1)
+        .forEach(rows::set);
+    if (!rows.isEmpty()) {
+      records.replaceRecords(
+          rows,
+          row ->
+              TileDetails.mergeSections(
+                  records.openRecord(row), Objects.requireNonNull(getBounds(row))));
+    }
+  }
+
+  long estimateHeapBytes() {
+    return (long) rowCount * (BYTES_PER_ROW + INDEX_BYTES_PER_ROW)
+        + (2L * endVersions.length + fingerprints.length) * Long.BYTES
+        + records.getByteCount();
   }
 
   void markPurged(int row) {
@@ -298,7 +331,7 @@ final class RowBlock {
    * count, the length of the end columns, and then each column, in little-endian order. The
    * fingerprints take the rest of the bytes.
    */
-  Supplier<byte[]> capture() {
+  CatalogSnapshot.Frame capture() {
     isShared = true;
     int count = rowCount;
     RecordColumn capturedRecords = records.capture();
@@ -307,7 +340,7 @@ final class RowBlock {
     List<long[]> endColumns = List.of(endVersions, endRequestHashes);
     int endLength = endVersions.length;
     long[] capturedFingerprints = fingerprints;
-    return () -> {
+    return _ -> {
       int length =
           8
               + count * BYTES_PER_ROW
@@ -349,6 +382,10 @@ final class RowBlock {
     block.fingerprints = new long[input.remaining() / Long.BYTES];
     input.asLongBuffer().get(block.fingerprints);
     block.purgedCount = (int) IntStream.range(0, count).filter(block::isPurged).count();
+    block.fileCount = (int) IntStream.range(0, count).filter(block::hasFile).count();
+    // Earlier releases kept those sections.
+    block.mergeSections(
+        IntStream.range(0, count).filter(row -> block.replicaSetIds[row] == RELEASED));
     block.seal();
     return block;
   }

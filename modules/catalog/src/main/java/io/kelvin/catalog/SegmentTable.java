@@ -5,17 +5,30 @@ import io.kelvin.protocol.proto.TileRecord;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The segments of all datasets, by blob id, and their part of the counts of replicas. */
 final class SegmentTable {
-  private final Map<Long, Dataset> datasetsByBlobId = new HashMap<>();
+  private static final int MAX_SEARCHED_SEGMENT_COUNT = 1 << 14;
+
+  /** From the hash of each segment's blob id to the number of its dataset. */
+  private final HandleIndex datasetIndex = new HandleIndex();
+
+  /** These two have the datasets with a segment. */
+  private final Map<Integer, Dataset> datasetsByNumber = new HashMap<>();
+
+  private final Map<DatasetFiles, Integer> numbersByFiles = new HashMap<>();
+
   private final ReplicaSets replicaSets;
   private long lostEndedCount;
+  private long heapBytes;
+  private int nextDatasetNumber;
 
   SegmentTable(ReplicaSets replicaSets) {
     this.replicaSets = replicaSets;
@@ -26,13 +39,43 @@ final class SegmentTable {
     return lostEndedCount;
   }
 
+  long getHeapBytes() {
+    return heapBytes;
+  }
+
   @Nullable Segment findSegment(long blobId) {
-    Dataset dataset = datasetsByBlobId.get(blobId);
+    Dataset dataset = findDataset(blobId);
     return dataset == null ? null : dataset.files().findSegment(blobId);
   }
 
   Dataset getDataset(Segment segment) {
-    return Objects.requireNonNull(datasetsByBlobId.get(segment.getBlobId()));
+    return Objects.requireNonNull(findDataset(segment.getBlobId()));
+  }
+
+  private @Nullable Dataset findDataset(long blobId) {
+    return datasetsByNumber.get(
+        datasetIndex.find(
+            Hashes.hashBlobId(blobId),
+            number ->
+                Objects.requireNonNull(datasetsByNumber.get(number)).files().findSegment(blobId)
+                    != null));
+  }
+
+  /** See {@link Catalog#findSegments}. */
+  Catalog.SegmentPage findSegments(
+      Dataset dataset, long afterBlobId, LongPredicate minTimeFilter, int limit) {
+    List<SegmentRecord> found = new ArrayList<>();
+    int searchedCount = 0;
+    for (Segment segment : dataset.files().getSegments().getSegmentsFrom(afterBlobId + 1)) {
+      if (segment.getRetiredVersion() == 0
+          && (segment.hasPurgedMember() || minTimeFilter.test(segment.getMinTimeMillis()))) {
+        found.add(toRecord(segment));
+      }
+      if (found.size() == limit || ++searchedCount == MAX_SEARCHED_SEGMENT_COUNT) {
+        return new Catalog.SegmentPage(found, segment.getBlobId());
+      }
+    }
+    return new Catalog.SegmentPage(found, null);
   }
 
   int[] getReplicas(Segment segment) {
@@ -40,21 +83,30 @@ final class SegmentTable {
   }
 
   void addSegment(Dataset dataset, Segment segment) {
-    datasetsByBlobId.put(segment.getBlobId(), dataset);
+    int number = numbersByFiles.computeIfAbsent(dataset.files(), _ -> nextDatasetNumber++);
+    datasetsByNumber.put(number, dataset);
+    datasetIndex.add(Hashes.hashBlobId(segment.getBlobId()), number);
     dataset.files().addSegment(segment);
     updateCounts(segment, 1);
   }
 
   void removeSegment(Segment segment) {
-    getDataset(segment).files().removeSegment(segment);
-    datasetsByBlobId.remove(segment.getBlobId());
+    DatasetFiles files = getDataset(segment).files();
+    files.removeSegment(segment);
+    datasetIndex.remove(
+        Hashes.hashBlobId(segment.getBlobId()), Objects.requireNonNull(numbersByFiles.get(files)));
+    if (files.getSegments().getSize() == 0) {
+      datasetsByNumber.remove(numbersByFiles.remove(files));
+    }
     updateCounts(segment, -1);
   }
 
   void replaceSegment(Segment segment, Segment replacement) {
-    Dataset dataset = getDataset(segment);
-    removeSegment(segment);
-    addSegment(dataset, replacement);
+    DatasetFiles files = getDataset(segment).files();
+    files.removeSegment(segment);
+    updateCounts(segment, -1);
+    files.addSegment(replacement);
+    updateCounts(replacement, 1);
   }
 
   void setReplicas(Segment segment, int[] nodeNumbers) {
@@ -87,7 +139,8 @@ final class SegmentTable {
   }
 
   private void updateCounts(Segment segment, int delta) {
-    replicaSets.addTiles(segment.getReplicaSetId(), delta, segment.getContent().getLength());
+    replicaSets.addTiles(segment.getReplicaSetId(), delta, segment.getLength());
+    heapBytes += delta * segment.estimateHeapBytes();
     if (getReplicas(segment).length == 0 && segment.getLastEndVersion() != Segment.LIVE) {
       lostEndedCount += delta;
     }
@@ -98,12 +151,12 @@ final class SegmentTable {
     return TileRecord.newBuilder()
         .setIsSegment(true)
         .setDataset(getDataset(segment).summary().getName())
-        .setTileId("segment %016x".formatted(segment.getBlobId()))
+        .setTileId("segment " + HexFormat.of().toHexDigits(segment.getBlobId()))
         .setVersion(segment.getVersion())
         .setEndVersion(endVersion == Segment.LIVE ? 0 : endVersion)
         .setBlobId(segment.getBlobId())
-        .setLength(segment.getContent().getLength())
-        .setIndexLength(segment.getContent().getIndexLength())
+        .setLength(segment.getLength())
+        .setIndexLength(segment.visitSections((_, _, _, _, _, _) -> {}))
         .setReadingCount(segment.getReadingCount())
         .addAllReplicaNodeNumbers(Arrays.stream(getReplicas(segment)).boxed().toList())
         .build();
@@ -112,7 +165,7 @@ final class SegmentTable {
   SegmentRecord toRecord(Segment segment) {
     SegmentRecord.Builder record =
         SegmentRecord.newBuilder()
-            .setContent(segment.getContent())
+            .setContent(segment.toContent())
             .setDataset(getDataset(segment).summary().getName())
             .setCompactionId(segment.getCompactionId())
             .setVersion(segment.getVersion())

@@ -18,7 +18,10 @@ import java.util.zip.CRC32C;
  */
 final class SnapshotFrames {
   /** The format version at each feature level, from the first. */
-  private static final List<Integer> VERSIONS_BY_LEVEL = List.of(4, 5, 6, 7);
+  private static final List<Integer> VERSIONS_BY_LEVEL = List.of(4, 5, 6, 7, 7, 9);
+
+  /** No release has written it; see {@link FeatureLevels#RESERVED}. */
+  private static final int RESERVED_VERSION = 8;
 
   private static final int FORMAT_VERSION = VERSIONS_BY_LEVEL.getLast();
 
@@ -40,10 +43,10 @@ final class SnapshotFrames {
       throw createCorruptionError("it does not start with KCAT");
     }
     int version = header.getInt();
-    if (version < 1 || version > FORMAT_VERSION) {
+    if (version < 1 || version > FORMAT_VERSION || version == RESERVED_VERSION) {
       throw createCorruptionError(
-          "its format version is %d, but this build reads 1 to %d"
-              .formatted(version, FORMAT_VERSION));
+          "its format version is %d, but this build reads 1 to %d, except %d"
+              .formatted(version, FORMAT_VERSION, RESERVED_VERSION));
     }
   }
 

@@ -87,12 +87,13 @@ record SwapCommands(TileTable tiles, VersionHistory history, NodeRegistry nodes,
       return;
     }
     DatasetFiles files = dataset.files();
+    List<Tile> releasedTiles = new ArrayList<>();
     for (long blobId : files.startRelease(command.getLayoutVersion(), MAX_RELEASED_FILE_COUNT)) {
       Segment segment = files.findSegment(blobId);
       if (segment == null) {
         Tile tile = Objects.requireNonNull(tiles.findByBlobId(blobId));
         result.addPurgedTiles(TileCommands.describePurge(blobId, tiles.getReplicas(tile)));
-        tiles.releaseFile(tile);
+        releasedTiles.add(tile);
       } else {
         result.addPurgedTiles(
             TileCommands.describePurge(blobId, tiles.getSegments().getReplicas(segment)));
@@ -100,6 +101,7 @@ record SwapCommands(TileTable tiles, VersionHistory history, NodeRegistry nodes,
       }
       blobIds.markReleased(blobId);
     }
+    tiles.releaseFiles(releasedTiles);
     result.setHasMore(files.hasFilesRetiredBy(command.getLayoutVersion()));
   }
 
@@ -211,7 +213,7 @@ record SwapCommands(TileTable tiles, VersionHistory history, NodeRegistry nodes,
             segment ->
                 addReadings(
                     surplusByMember,
-                    segment.getContent(),
+                    segment.toContent(),
                     index -> segment.getEndVersion(index) == Segment.PURGED ? 0 : -1));
     for (Tile tile : inputs.tiles()) {
       if (!surplusByMember.containsKey(tile.getVersion())) {

@@ -2,8 +2,6 @@ package io.kelvin.catalog;
 
 import io.kelvin.core.Bounds;
 import io.kelvin.protocol.proto.TileSection;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A reference to one row of a block, which is valid until the next purge. */
@@ -41,24 +39,8 @@ record Tile(Dataset.NumberedBlock owner, int row) implements SectionedFile {
   }
 
   @Override
-  public int visitSections(TileDetails.SectionVisitor visitor) {
+  public int visitSections(SectionVisitor visitor) {
     return getBlock().visitSections(row, visitor);
-  }
-
-  List<TileSection> listSections() {
-    List<TileSection> sections = new ArrayList<>();
-    visitSections(
-        (firstChunk, chunkCount, readingCount, box, minTimeMillis, maxTimeMillis) ->
-            sections.add(
-                TileSection.newBuilder()
-                    .setFirstChunk(firstChunk)
-                    .setChunkCount(chunkCount)
-                    .setReadingCount(readingCount)
-                    .setBox(box)
-                    .setMinTimeMillis(minTimeMillis)
-                    .setMaxTimeMillis(maxTimeMillis)
-                    .build()));
-    return sections;
   }
 
   /** Excludes the readings that ingest has dropped for their invalid coordinates. */

@@ -2,7 +2,9 @@ package io.kelvin.catalog;
 
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
+import io.kelvin.core.Bounds;
 import io.kelvin.core.PositionSample;
+import io.kelvin.protocol.PackedBox;
 import io.kelvin.protocol.proto.TileSection;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -26,9 +28,7 @@ import org.jspecify.annotations.Nullable;
  *           with flag 4: the sample's degrees (floats) and layout hash (fixed 32),
  *           with flag 8: the source (string), which with flag 16 lacks the tile id at its end,
  *           and unless it is a legacy tile: position hash (fixed 64), a class id per variable
- * index length, section count
- * sections: first chunk, chunk count, reading count, box (fixed 64),
- *           minimum time less the tile's, duration
+ * the sections, as in {@link SectionCodec}
  * </pre>
  *
  * @param previousVersion the preceding version of the same tile id, or 0
@@ -62,24 +62,46 @@ record TileDetails(
   /** Encodes the record of a tile whose earliest time is {@code minTimeMillis}. */
   byte[] encodeRecord(int indexLength, List<TileSection> sections, long minTimeMillis) {
     try {
-      byte[] details = encodeDetails();
-      byte[] record = new byte[details.length + MAX_FIXED_BYTES * (1 + sections.size())];
-      CodedOutputStream output = CodedOutputStream.newInstance(record);
-      output.writeByteArrayNoTag(details);
-      output.writeUInt32NoTag(indexLength);
-      output.writeUInt32NoTag(sections.size());
-      for (TileSection section : sections) {
-        output.writeUInt32NoTag(section.getFirstChunk());
-        output.writeUInt32NoTag(section.getChunkCount());
-        output.writeUInt64NoTag(section.getReadingCount());
-        output.writeFixed64NoTag(section.getBox());
-        output.writeUInt64NoTag(section.getMinTimeMillis() - minTimeMillis);
-        output.writeUInt64NoTag(section.getMaxTimeMillis() - section.getMinTimeMillis());
-      }
-      return Arrays.copyOf(record, output.getTotalBytesWritten());
+      return joinRecord(encodeDetails(), indexLength, sections, minTimeMillis);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Returns a record with the details of {@code record}, and one section for its several. */
+  static byte[] mergeSections(CodedInputStream record, Bounds bounds) {
+    try {
+      byte[] details = record.readByteArray();
+      TileSection.Builder merged =
+          TileSection.newBuilder()
+              .setBox(PackedBox.pack(bounds))
+              .setMinTimeMillis(bounds.minTimeMillis())
+              .setMaxTimeMillis(bounds.maxTimeMillis());
+      int indexLength =
+          SectionCodec.decodeSections(
+              record,
+              bounds.minTimeMillis(),
+              (firstChunk, chunkCount, readingCount, _, _, _) ->
+                  merged
+                      .setChunkCount(firstChunk + chunkCount)
+                      .setReadingCount(merged.getReadingCount() + readingCount));
+      return joinRecord(details, indexLength, List.of(merged.build()), bounds.minTimeMillis());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static byte[] joinRecord(
+      byte[] details, int indexLength, List<TileSection> sections, long minTimeMillis)
+      throws IOException {
+    byte[] record =
+        new byte
+            [CodedOutputStream.computeByteArraySizeNoTag(details)
+                + SectionCodec.getMaxLength(sections.size())];
+    CodedOutputStream output = CodedOutputStream.newInstance(record);
+    output.writeByteArrayNoTag(details);
+    SectionCodec.encodeSections(output, indexLength, sections, minTimeMillis);
+    return Arrays.copyOf(record, output.getTotalBytesWritten());
   }
 
   private byte[] encodeDetails() throws IOException {
@@ -200,32 +222,21 @@ record TileDetails(
     return classIds;
   }
 
-  /** Receives the sections of a record. */
-  interface SectionVisitor {
-    void visitSection(
-        int firstChunk,
-        int chunkCount,
-        long readingCount,
-        long box,
-        long minTimeMillis,
-        long maxTimeMillis);
+  static int decodeSectionCount(CodedInputStream record) {
+    try {
+      record.skipRawBytes(record.readUInt32());
+      return SectionCodec.decodeSectionCount(record);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Passes each section of a record to {@code visitor}, and returns the tile's index length. */
-  static int decodeSections(CodedInputStream record, long minTimeMillis, SectionVisitor visitor) {
+  static int decodeSections(
+      CodedInputStream record, long minTimeMillis, SectionedFile.SectionVisitor visitor) {
     try {
       record.skipRawBytes(record.readUInt32());
-      int indexLength = record.readUInt32();
-      for (int remaining = record.readUInt32(); remaining > 0; remaining--) {
-        int firstChunk = record.readUInt32();
-        int chunkCount = record.readUInt32();
-        long readingCount = record.readUInt64();
-        long box = record.readFixed64();
-        long startMillis = minTimeMillis + record.readUInt64();
-        long endMillis = startMillis + record.readUInt64();
-        visitor.visitSection(firstChunk, chunkCount, readingCount, box, startMillis, endMillis);
-      }
-      return indexLength;
+      return SectionCodec.decodeSections(record, minTimeMillis, visitor);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

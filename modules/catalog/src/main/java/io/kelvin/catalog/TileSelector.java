@@ -5,6 +5,8 @@ import io.kelvin.core.ErrorCode;
 import io.kelvin.core.FootprintColumns;
 import io.kelvin.core.Grid;
 import io.kelvin.core.Json;
+import io.kelvin.protocol.CoordinatorMemory;
+import io.kelvin.protocol.CoordinatorMemory.Share;
 import io.kelvin.protocol.QuerySpecs;
 import io.kelvin.protocol.proto.BaseListing;
 import io.kelvin.protocol.proto.BaseRef;
@@ -36,7 +38,7 @@ final class TileSelector {
 
   private static final int MAX_CACHED_SELECTION_COUNT = 64;
   private static final long MAX_CACHED_BYTES =
-      Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 16);
+      CoordinatorMemory.ofThisProcess().getBytes(Share.TILE_SELECTIONS);
 
   private record SelectionKey(
       ByteString queryDigest, long snapshotVersion, long layoutVersion, long repackCount) {}
@@ -187,8 +189,7 @@ final class TileSelector {
           Arrays.stream(handles)
               .filter(handle -> tiles.getTile(handle).isFileInLayout(layoutVersion))
               .toArray();
-      segments =
-          dataset.files().selectSegments(grid, spec.getSnapshotVersion(), layoutVersion).toList();
+      segments = dataset.files().selectSegments(grid, spec.getSnapshotVersion(), layoutVersion);
     }
     long weight = handles.length + segments.stream().mapToLong(TileSelector::getWeight).sum();
     int pageCount =
@@ -207,7 +208,7 @@ final class TileSelector {
   }
 
   private static long getWeight(Segment segment) {
-    return (long) Math.ceilDiv(segment.getContent().getSectionsCount(), SECTIONS_PER_TILE)
+    return (long) Math.ceilDiv(segment.getSectionCount(), SECTIONS_PER_TILE)
         + segment.getMemberCount() / MEMBERS_PER_TILE;
   }
 }

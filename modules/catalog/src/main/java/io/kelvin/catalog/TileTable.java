@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -243,10 +244,27 @@ final class TileTable {
     updateCounts(tile, 1);
   }
 
-  void releaseFile(Tile tile) {
-    updateCounts(tile, -1);
-    tile.getFiles().removeRetiredTile(tile.getBlobId());
-    tile.getBlock().markReleased(tile.row());
+  void releaseFiles(List<Tile> releasedTiles) {
+    Map<RowBlock, BitSet> rowsByBlock = new LinkedHashMap<>();
+    for (Tile tile : releasedTiles) {
+      updateCounts(tile, -1);
+      tile.getFiles().removeRetiredTile(tile.getBlobId());
+      rowsByBlock.computeIfAbsent(tile.getBlock(), _ -> new BitSet()).set(tile.row());
+    }
+    rowsByBlock.forEach(RowBlock::markReleased);
+  }
+
+  /** See {@link Catalog#estimateHeapBytes}. */
+  long estimateHeapBytes(long segmentBytes) {
+    long byteCount = replicaSets.estimateHeapBytes() + segments.getHeapBytes();
+    for (Dataset dataset : datasets.values()) {
+      byteCount +=
+          dataset.files().getUncompactedBytes() / segmentBytes * Segment.TYPICAL_HEAP_BYTES;
+      for (NumberedBlock owner : dataset.blocks().values()) {
+        byteCount += owner.block().estimateHeapBytes();
+      }
+    }
+    return byteCount;
   }
 
   /** Returns the files in which the present layout has the readings of {@code tile}. */

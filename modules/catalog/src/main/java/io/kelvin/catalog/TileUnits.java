@@ -32,7 +32,7 @@ final class TileUnits {
 
   /** Visits the units of {@code file} in order, and returns the length of its index. */
   int visitUnits(
-      SectionedFile file, UnitVisitor unitVisitor, TileDetails.SectionVisitor sectionVisitor) {
+      SectionedFile file, UnitVisitor unitVisitor, SectionedFile.SectionVisitor sectionVisitor) {
     sectionCount = 0;
     int indexLength = file.visitSections(this::addSection);
     int unitCount =

@@ -2,19 +2,18 @@ package io.kelvin.catalog;
 
 import io.kelvin.consensus.RaftMember;
 import io.kelvin.consensus.ReplicatedLog;
-import io.kelvin.consensus.ReplicatedState;
 import io.kelvin.consensus.SnapshotStore;
-import io.kelvin.core.Bounds;
-import io.kelvin.protocol.proto.AddTile;
 import io.kelvin.protocol.proto.Command;
 import io.kelvin.protocol.proto.CommitTile;
+import io.kelvin.protocol.proto.DeleteTiles;
+import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -24,67 +23,89 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
- * Measures a catalog of synthetic swath granules with 16 sections each, one every 30 s.
+ * Measures the catalog of a {@link SyntheticArchive}.
  *
  * <p>Arguments: the tile count, {@code ordered} or {@code shuffled} (the order of ingest), and
  * optionally an empty directory, for the measurements of restart and catch-up. With the arguments
- * {@code TILE_COUNT backup FILE} it only writes a backup, for benchmarks/large_catalog.py.
+ * {@code TILE_COUNT backup FILE} it first writes a backup, for benchmarks/large_catalog.py, and
+ * with {@code TILE_COUNT load FILE} it measures the catalog of that backup. The system properties
+ * {@code kelvin.compacted}, {@code kelvin.tile_reading_count}, {@code kelvin.storage_node_count}
+ * and {@code kelvin.replica_count} set the archive's other options.
  */
 public final class CatalogBenchmark {
-  private static final int STORAGE_NODE_COUNT = 166;
-  private static final long GRANULE_INTERVAL_MILLIS = 30_000;
   private static final long DAY_MILLIS = 86_400_000;
 
-  /** A prime, so that multiplying by it permutes the granules. */
-  private static final long SHUFFLE_MULTIPLIER = 2_654_435_761L;
-
-  private final TestCatalog catalog = new TestCatalog(STORAGE_NODE_COUNT);
+  private final SyntheticArchive archive;
+  private final TestCatalog catalog;
   private final Random random = new Random(1);
   private final int tileCount;
 
-  private CatalogBenchmark(int tileCount) {
+  private CatalogBenchmark(int tileCount, String mode) {
     this.tileCount = tileCount;
+    archive =
+        new SyntheticArchive(
+            new SyntheticArchive.Options(
+                mode.equals("load") ? 0 : tileCount,
+                Integer.getInteger("kelvin.tile_reading_count", 262_144),
+                Integer.getInteger("kelvin.storage_node_count", 166),
+                Integer.getInteger("kelvin.replica_count", 2),
+                mode.equals("shuffled"),
+                Boolean.getBoolean("kelvin.compacted")));
+    catalog = archive.catalog;
   }
 
   public static void main(String[] arguments) throws IOException {
-    CatalogBenchmark benchmark = new CatalogBenchmark(Integer.parseInt(arguments[0]));
-    benchmark.commitTiles(arguments[1].equals("shuffled"));
+    CatalogBenchmark benchmark = new CatalogBenchmark(Integer.parseInt(arguments[0]), arguments[1]);
+    if (arguments[1].equals("load")) {
+      benchmark.measureLoad(Path.of(arguments[2]));
+    }
+    benchmark.measureHeap();
     if (arguments[1].equals("backup")) {
       try (OutputStream output =
           new BufferedOutputStream(Files.newOutputStream(Path.of(arguments[2])))) {
         benchmark.catalog.state.captureSnapshot().writeTo(output);
       }
-      return;
     }
     benchmark.measureDecisions();
     benchmark.measureQueries();
     benchmark.measureRepairScan();
-    if (arguments.length > 2) {
+    benchmark.measureCapture();
+    benchmark.measureDeletion();
+    if (arguments.length > 2 && !List.of("backup", "load").contains(arguments[1])) {
       benchmark.measureRestart(Path.of(arguments[2]));
     }
   }
 
-  private void commitTiles(boolean isShuffled) {
-    long applyNanos = 0;
-    for (int index = 0; index < tileCount; index++) {
-      CommitTile.Builder commit =
-          createCommit(isShuffled ? index * SHUFFLE_MULTIPLIER % tileCount : index);
-      long start = System.nanoTime();
-      catalog.apply(Command.newBuilder().setAddTile(AddTile.newBuilder().setTile(commit)));
-      applyNanos += System.nanoTime() - start;
+  private void measureLoad(Path backupFile) throws IOException {
+    long start = System.nanoTime();
+    try (InputStream input = new BufferedInputStream(Files.newInputStream(backupFile))) {
+      catalog.state.readSnapshot(input).run();
     }
+    System.out.printf("snapshot: read in %.0f ms%n", getMillisSince(start));
+  }
+
+  private void measureHeap() {
     System.gc();
     long heapBytes = Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
     System.out.printf(
-        "commit: %.1f us per tile; heap: %.2f GB, %d bytes per tile%n",
-        applyNanos / 1e3 / tileCount, heapBytes / 1e9, heapBytes / tileCount);
+        "commit: %.1f us per tile; heap: %.2f GB, %d bytes per tile, estimated as %.2f GB%n",
+        archive.commitNanos / 1e3 / tileCount,
+        heapBytes / 1e9,
+        heapBytes / tileCount,
+        catalog.state.estimateHeapBytes(Long.MAX_VALUE) / 1e9);
+    System.out.printf(
+        "%d segments with %d members; longest swap %.0f ms, longest release %.0f ms%n",
+        catalog.state.getFileLayout(TestCatalog.DATASET).getSegmentCount(),
+        archive.memberCount,
+        archive.maxSwapNanos / 1e6,
+        archive.maxReleaseNanos / 1e6);
   }
 
   /** Times the leader's rules for a second sensor's granules, at random times. */
   private void measureDecisions() {
     double[] micros = new double[20_000];
     for (int index = 0; index < micros.length; index++) {
-      CommitTile.Builder builder = createCommit(random.nextInt(tileCount)).setTileId("new");
+      CommitTile.Builder builder = archive.createCommit(random.nextInt(tileCount)).setTileId("new");
       builder.getMetadataBuilder().getCoordinatesBuilder(0).setHash(2);
       CommitTile commit = builder.build();
       long start = System.nanoTime();
@@ -97,47 +118,12 @@ public final class CatalogBenchmark {
         micros[micros.length / 2], micros[micros.length * 99 / 100]);
   }
 
-  private CommitTile.Builder createCommit(long granule) {
-    byte[] hash = new byte[32];
-    random.nextBytes(hash);
-    int node = random.nextInt(STORAGE_NODE_COUNT);
-    int otherNode = (node + 1 + random.nextInt(STORAGE_NODE_COUNT - 1)) % STORAGE_NODE_COUNT;
-    CommitTile.Builder commit =
-        catalog
-            .createCommit("SWATH_L2_SST_v01_" + granule + ".nc", HexFormat.of().formatHex(hash))
-            .setCopies(0, TestCatalog.createCopy(1 + node))
-            .setCopies(1, TestCatalog.createCopy(1 + otherNode))
-            .setPositionHash(random.nextLong())
-            .clearSections();
-    double south = 80 * Math.sin(granule * 0.031) - 4;
-    double west = granule * 1.9 % 360 - 180;
-    commit
-        .getMetadataBuilder()
-        .addAllSampleDegrees(
-            List.of((float) south, (float) west, (float) south + 4, (float) west + 4))
-        .addCoordinatesBuilder()
-        .setName(":platform")
-        .setHash(1);
-    commit
-        .getMetadataBuilder()
-        .addCoordinatesBuilder()
-        .setName(":orbit")
-        .setHash(1 + granule / 200);
-    for (int index = 0; index < 16; index++) {
-      int row = index / 4;
-      double left = west + 2 * (index % 4);
-      long time = granule * GRANULE_INTERVAL_MILLIS + row * 7500L;
-      commit.addSections(
-          TestCatalog.createSection(
-              index,
-              Bounds.normalize(
-                  left, south + 2 * row, left + 2, south + 2 * row + 2, time, time + 7499)));
-    }
-    return commit;
-  }
-
   private void measureQueries() {
-    long periodMillis = tileCount * GRANULE_INTERVAL_MILLIS;
+    long periodMillis = tileCount * SyntheticArchive.GRANULE_INTERVAL_MILLIS;
+    measureQuery(
+        "the first query, which derives the regions",
+        1,
+        () -> createQuery(20, 20, DAY_MILLIS, periodMillis));
     measureQuery(
         "a tenth of the period, global",
         5,
@@ -173,7 +159,7 @@ public final class CatalogBenchmark {
     }
     Arrays.sort(millis);
     System.out.printf(
-        "%s: %d tiles, %d bytes; median %.3f ms, maximum %.1f ms%n",
+        "%s: %d files, %d bytes; median %.3f ms, maximum %.1f ms%n",
         name,
         selectedCount.get() / repeatCount,
         byteCount.get() / repeatCount,
@@ -193,19 +179,42 @@ public final class CatalogBenchmark {
       maxStepMillis = Math.max(maxStepMillis, getMillisSince(stepStart));
     }
     System.out.printf(
-        "lost node: %d tiles, counted in %.1f ms, listed in %.0f ms, longest step %.1f ms%n",
+        "lost node: %d files, counted in %.1f ms, listed in %.0f ms, longest step %.1f ms%n",
         count, countMillis, getMillisSince(start), maxStepMillis);
   }
 
-  private void measureRestart(Path directory) throws IOException {
+  private void measureCapture() {
     catalog.state.captureSnapshot(); // Loads the classes.
     long start = System.nanoTime();
-    ReplicatedState.Snapshot snapshot = catalog.state.captureSnapshot();
-    double captureMillis = getMillisSince(start);
-    SnapshotStore.initializeDirectory(directory.resolve("a"), snapshot);
+    catalog.state.captureSnapshot();
+    System.out.printf("snapshot: captured in %.1f ms%n", getMillisSince(start));
+  }
+
+  /** Deletes and purges the first tiles, whose segments have the most swaps after them. */
+  private void measureDeletion() {
+    double maxMillis = 0;
+    for (int batch = 0; batch < 4; batch++) {
+      DeleteTiles.Builder delete =
+          DeleteTiles.newBuilder().setDataset(TestCatalog.DATASET).setRequestId("delete-" + batch);
+      catalog
+          .state
+          .listLiveTiles(TestCatalog.DATASET, 0, DeletionBatch.MAX_TILE_COUNT)
+          .forEach(tile -> delete.addVersions(tile.getVersion()));
+      long start = System.nanoTime();
+      catalog.apply(Command.newBuilder().setDeleteTiles(delete));
+      maxMillis = Math.max(maxMillis, getMillisSince(start));
+    }
+    long start = System.nanoTime();
+    int fileCount = catalog.expire(0).size();
     System.out.printf(
-        "snapshot: captured in %.1f ms, written in %.0f ms%n",
-        captureMillis, getMillisSince(start));
+        "deletion: longest command %.0f ms; %d files purged in %.0f ms%n",
+        maxMillis, fileCount, getMillisSince(start));
+  }
+
+  private void measureRestart(Path directory) throws IOException {
+    long start = System.nanoTime();
+    SnapshotStore.initializeDirectory(directory.resolve("a"), catalog.state.captureSnapshot());
+    System.out.printf("snapshot: written in %.0f ms%n", getMillisSince(start));
 
     try (CatalogMember first = new CatalogMember("a");
         CatalogMember second = new CatalogMember("b")) {

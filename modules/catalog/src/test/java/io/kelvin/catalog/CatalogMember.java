@@ -38,7 +38,7 @@ final class CatalogMember implements ReplicatedLog.Listener, AutoCloseable {
 
   /** Opens the log; the returned future completes when this member leads. */
   CompletableFuture<Void> start(Path directory, List<RaftMember> members) {
-    RaftOptions options = new RaftOptions(self.id(), members, directory, false);
+    RaftOptions options = new RaftOptions(self.id(), members, directory, false, 32 << 20);
     log = new RatisLog<>(options, state, loop, transport);
     loop.execute(() -> log.start(this));
     return leadership;

@@ -44,6 +44,12 @@ class FeatureLevelTest {
     assertEquals(5, getSnapshotFormatVersion());
     catalog.reloadState();
     assertEquals(2, catalog.state.getFeatureLevel());
+    raiseLevel(4);
+    assertEquals(7, getSnapshotFormatVersion());
+    raiseLevel(6);
+    assertEquals(9, getSnapshotFormatVersion());
+    catalog.reloadState();
+    assertEquals(6, catalog.state.getFeatureLevel());
   }
 
   @Test
@@ -66,7 +72,7 @@ class FeatureLevelTest {
 
   private static void assertNamesLevels(RuntimeException failure) {
     assertTrue(
-        failure.getMessage().contains("feature level 5, and this build supports levels 1 to 4"),
+        failure.getMessage().contains("feature level 7, and this build supports levels 1 to 6"),
         failure.getMessage());
   }
 

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
+import io.kelvin.protocol.FeatureLevels;
 import io.kelvin.protocol.proto.AddReplicas;
 import io.kelvin.protocol.proto.CancelQuery;
 import io.kelvin.protocol.proto.Command;
@@ -41,7 +42,7 @@ class SegmentModelTest {
 
   private record OpenQuery(QuerySpec spec, List<TilePage> pages) {}
 
-  private final TestCatalog catalog = TestCatalog.createWithSegments();
+  private TestCatalog catalog;
 
   /**
    * The files that have been committed and not deleted, with their readings of each tile version.
@@ -60,6 +61,8 @@ class SegmentModelTest {
   @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
   void eachSnapshotHasEachReadingOnce(long seed) throws IOException {
     random = new Random(seed);
+    catalog =
+        TestCatalog.createAtLevel(seed % 2 == 0 ? FeatureLevels.SEGMENTS : FeatureLevels.LATEST, 3);
     reloadState();
     commitTile("permanent");
     for (int step = 0; step < 2000; step++) {
@@ -114,7 +117,8 @@ class SegmentModelTest {
         readingCounts.put(tile.getVersion(), tile.getReadingCount());
       }
     }
-    for (SegmentRecord segment : catalog.state.listSegments(TestCatalog.DATASET, 0, 1000)) {
+    for (SegmentRecord segment :
+        catalog.state.findSegments(TestCatalog.DATASET, 0, _ -> true, 1000).segments()) {
       SegmentContent content = segment.getContent();
       if (random.nextInt(10) == 0) {
         inputIds.add(content.getBlobId());

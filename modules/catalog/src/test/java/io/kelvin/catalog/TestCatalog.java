@@ -63,11 +63,15 @@ final class TestCatalog {
 
   /** Returns a catalog at the feature level of segments, with three storage nodes. */
   static TestCatalog createWithSegments() {
+    return createAtLevel(FeatureLevels.SEGMENTS, 3);
+  }
+
+  static TestCatalog createAtLevel(int featureLevel, int storageNodeCount) {
     TestCatalog catalog = new TestCatalog(0);
     catalog.apply(
         Command.newBuilder()
-            .setRaiseFeatureLevel(RaiseFeatureLevel.newBuilder().setLevel(FeatureLevels.SEGMENTS)));
-    for (int number = 1; number <= 3; number++) {
+            .setRaiseFeatureLevel(RaiseFeatureLevel.newBuilder().setLevel(featureLevel)));
+    for (int number = 1; number <= storageNodeCount; number++) {
       catalog.registerNode(
           "s" + number,
           INCARNATION,
@@ -238,7 +242,11 @@ final class TestCatalog {
 
   void visitPages(String queryJson, long version, Consumer<TilePage> visitor) {
     QuerySpec spec =
-        QuerySpec.newBuilder().setQueryJson(queryJson).setSnapshotVersion(version).build();
+        QuerySpec.newBuilder()
+            .setQueryJson(queryJson)
+            .setSnapshotVersion(version)
+            .setLayoutVersion(state.getFileLayout(DATASET).getVersion())
+            .build();
     for (int index = 0, pageCount = 1; index < pageCount; index++) {
       TilePage page =
           state.listTiles(ListTilesRequest.newBuilder().setSpec(spec).setPage(index).build());

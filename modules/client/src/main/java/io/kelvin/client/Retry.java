@@ -1,10 +1,12 @@
 package io.kelvin.client;
 
+import io.kelvin.core.Backoff;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
 import java.security.cert.CertificateException;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -14,14 +16,13 @@ final class Retry {
   static final int INITIAL_TIMEOUT_MILLIS = 1500;
 
   private static final int MAX_TIMEOUT_MILLIS = 30_000;
-  private static final long INITIAL_BACKOFF_MILLIS = 10;
-  private static final long MAX_BACKOFF_MILLIS = 400;
+  private static final Backoff BACKOFF = new Backoff(10, 400);
 
   private long startNanos = System.nanoTime();
   private final long retryTimeoutMillis;
   private int attemptTimeoutMillis;
   private boolean isDeadlineDeferred;
-  private long backoffMillis = INITIAL_BACKOFF_MILLIS;
+  private int failureCount;
 
   Retry(long retryTimeoutMillis, int initialAttemptTimeoutMillis) {
     this.retryTimeoutMillis = retryTimeoutMillis;
@@ -93,10 +94,9 @@ final class Retry {
       attemptTimeoutMillis = Math.min(2 * attemptTimeoutMillis, MAX_TIMEOUT_MILLIS);
     }
     try {
-      Thread.sleep(backoffMillis);
+      Thread.sleep(BACKOFF.getDelayMillis(++failureCount, ThreadLocalRandom.current()));
     } catch (InterruptedException interruption) {
       throw toException(interruption);
     }
-    backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS);
   }
 }

@@ -16,6 +16,8 @@ import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +54,9 @@ public final class TileUploader {
 
   /** Counts acknowledgements and reports of an advancing queue; a rerun adds no catalog version. */
   private final AtomicLong progressCount = new AtomicLong();
+
+  private final AtomicLong latestBaseVersion = new AtomicLong();
+  private final Lock progressLock = new ReentrantLock();
 
   private @Nullable Session cachedSession;
   private volatile @Nullable KelvinException sessionFailure;
@@ -172,7 +177,7 @@ public final class TileUploader {
     Session session = firstSession;
     Retry retry = coordinators.createRetry().deferDeadline();
     Set<String> untrustedOrigins = new HashSet<>();
-    long lastProgress = getProgress(session);
+    long lastProgress = getKnownProgress();
     while (true) {
       List<String> urls =
           suspectHosts.filterUrls(
@@ -185,7 +190,7 @@ public final class TileUploader {
       KelvinException failure;
       try {
         Map<String, Object> acknowledgement =
-            putTile(url + parameters, metadata, tile, timeoutMillis, getProgress(session));
+            putTile(url + parameters, metadata, tile, timeoutMillis, getKnownProgress());
         progressCount.incrementAndGet();
         return acknowledgement;
       } catch (IOException networkFailure) {
@@ -207,19 +212,14 @@ public final class TileUploader {
       if (UploadBacklog.isAdvancing(failure)) {
         progressCount.incrementAndGet();
       }
-      if (UploadBacklog.isQueued(failure) && getProgress(session) != lastProgress) {
+      if (UploadBacklog.isQueued(failure) && getKnownProgress() != lastProgress) {
         // The cluster is busy, not unavailable, so the retry timeout starts again.
-        lastProgress = getProgress(session);
+        lastProgress = getKnownProgress();
         retry.deferDeadline();
       }
       retry.awaitNextAttempt(failure);
       session = getSession();
     }
-  }
-
-  /** Returns a number that grows whenever an upload of this or another client is seen to end. */
-  private long getProgress(Session session) {
-    return session.baseVersion() + progressCount.get();
   }
 
   /** A refused URL is replaced by a new one, which a coordinator denies to a revoked token. */
@@ -263,7 +263,7 @@ public final class TileUploader {
       for (int seriesCount = 1;
           waitWhileHealthy(call, url, timeoutMillis) && seriesCount < MAX_SERIES_COUNT;
           seriesCount++) {
-        long progress = fetchProgress(lastProgress);
+        long progress = fetchProgress(lastProgress, timeoutMillis);
         if (progress == lastProgress) {
           break;
         }
@@ -300,13 +300,30 @@ public final class TileUploader {
     return true;
   }
 
-  /** Bypasses the cached session, whose other users must not share this thread's interruption. */
-  private long fetchProgress(long fallback) {
-    try {
-      return getProgress(fetchSession());
-    } catch (KelvinException _) {
-      return fallback;
+  /**
+   * Asks a coordinator only if no progress beyond {@code lastProgress} is known, and for one upload
+   * at a time: all waiting uploads become overdue together. It bypasses the cached session, whose
+   * other users must not share this thread's interruption.
+   */
+  long fetchProgress(long lastProgress, int timeoutMillis) throws InterruptedException {
+    if (getKnownProgress() <= lastProgress
+        && progressLock.tryLock(timeoutMillis, TimeUnit.MILLISECONDS)) {
+      try {
+        if (getKnownProgress() <= lastProgress) {
+          fetchSession();
+        }
+      } catch (KelvinException _) {
+        // The upload then counts as stalled.
+      } finally {
+        progressLock.unlock();
+      }
     }
+    return getKnownProgress();
+  }
+
+  /** Returns a number that grows whenever an upload of this or another client is seen to end. */
+  private long getKnownProgress() {
+    return latestBaseVersion.get() + progressCount.get();
   }
 
   private boolean isHealthy(String uploadUrl, int timeoutMillis) {
@@ -354,6 +371,7 @@ public final class TileUploader {
         Json.asList(reply.getOrDefault("fallback_urls", List.of()), "fallback_urls").stream()
             .map(url -> Json.asString(url, "fallback_urls"))
             .toList();
+    latestBaseVersion.accumulateAndGet(Json.getLong(reply, "base_version"), Math::max);
     return new Session(
         Json.getLong(reply, "base_version"),
         reply.containsKey("tile_format_version") ? Json.getLong(reply, "tile_format_version") : 1,

@@ -280,6 +280,19 @@ class KelvinClientTest {
     assertThrows(KelvinException.class, () -> uploader.uploadTile("a", new byte[1], "ff", false));
   }
 
+  @Test
+  void overdueUploadsShareOneRequestForProgress() throws InterruptedException {
+    server.addReplies(
+        "/v1/", Reply.ofJson("base_version", 6, "urls", List.of(server.getUrl() + "/up?ticket=t")));
+    TileUploader uploader = createClient(200, server.getUrl()).createUploader("d");
+    for (int upload = 0; upload < 96; upload++) {
+      assertEquals(6, uploader.fetchProgress(5, 1000));
+    }
+    assertEquals(1, server.requests.size());
+    assertEquals(6, uploader.fetchProgress(6, 1000));
+    assertEquals(2, server.requests.size());
+  }
+
   private TileUploader createUploaderWithQueue(Reply queued) {
     server.addReplies(
         "/v1/", Reply.ofJson("base_version", 5, "urls", List.of(server.getUrl() + "/up?ticket=t")));

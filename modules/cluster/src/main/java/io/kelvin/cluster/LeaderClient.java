@@ -1,6 +1,7 @@
 package io.kelvin.cluster;
 
 import com.google.protobuf.MessageLite;
+import io.kelvin.core.Backoff;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.Leader;
@@ -20,11 +21,10 @@ import org.jspecify.annotations.Nullable;
  * while a paused one is bypassed as soon as it has a successor.
  */
 public final class LeaderClient implements Leader {
-  private static final long MIN_ROUND_MILLIS = 25;
-  private static final long MAX_ROUND_MILLIS = 400;
+  private static final Backoff ROUND_BACKOFF = new Backoff(25, 400);
 
   /** Longer than the leader holds a call; a request unanswered for this long may be lost. */
-  private static final long FIRST_RESEND_MILLIS = 1200;
+  private static final Backoff RESEND_BACKOFF = new Backoff(1200, Long.MAX_VALUE);
 
   private final Transport transport;
   private final EventLoop loop;
@@ -55,7 +55,7 @@ public final class LeaderClient implements Leader {
     return addresses.get(leaderIndex);
   }
 
-  /** Returns whether the latest response was a refusal or an error. Called on the event loop. */
+  /** Returns whether the last leader has refused or failed a call. Called on the event loop. */
   boolean isLeaderUnknown() {
     return isLeaderUnknown;
   }
@@ -72,7 +72,7 @@ public final class LeaderClient implements Leader {
   /** What one call knows of one coordinator. */
   private static final class Target {
     long nextSendMillis = Long.MIN_VALUE;
-    long resendDelayMillis = FIRST_RESEND_MILLIS;
+    int unansweredCount;
     @Nullable String failure;
   }
 
@@ -84,7 +84,7 @@ public final class LeaderClient implements Leader {
     private final long deadlineMillis;
     private final List<Target> targets = new ArrayList<>();
     private EventLoop.Timer timer = () -> {};
-    private long roundMillis = MIN_ROUND_MILLIS;
+    private int roundCount;
     private boolean isSearching;
 
     Call(Method<Q, R> method, Q request, long timeoutMillis) {
@@ -98,7 +98,7 @@ public final class LeaderClient implements Leader {
       addTargets();
       send(leaderIndex);
       // A short call leaves time for the others too.
-      scheduleRound(Math.min(MAX_ROUND_MILLIS, timeoutMillis / 2));
+      scheduleRound(Math.min(ROUND_BACKOFF.maxMillis(), timeoutMillis / 2));
     }
 
     private void runRound() {
@@ -106,6 +106,7 @@ public final class LeaderClient implements Leader {
         return;
       }
       if (loop.getMillis() >= deadlineMillis) {
+        isLeaderUnknown = true;
         result.completeExceptionally(createDeadlineError());
         return;
       }
@@ -116,8 +117,9 @@ public final class LeaderClient implements Leader {
         }
       }
       // Short rounds pay off only once the known leader has refused, as during an election.
-      scheduleRound(isSearching ? roundMillis : MAX_ROUND_MILLIS);
-      roundMillis = Math.min(MAX_ROUND_MILLIS, roundMillis * 2);
+      roundCount++;
+      scheduleRound(
+          isSearching ? ROUND_BACKOFF.getDelayMillis(roundCount) : ROUND_BACKOFF.maxMillis());
     }
 
     private void addTargets() {
@@ -132,8 +134,8 @@ public final class LeaderClient implements Leader {
 
     private void send(int index) {
       Target target = targets.get(index);
-      target.nextSendMillis = loop.getMillis() + target.resendDelayMillis;
-      target.resendDelayMillis *= 2;
+      target.nextSendMillis =
+          loop.getMillis() + RESEND_BACKOFF.getDelayMillis(++target.unansweredCount);
       transport
           .call(addresses.get(index), method, request, getRemainingMillis())
           .whenComplete(
@@ -145,8 +147,8 @@ public final class LeaderClient implements Leader {
         return;
       }
       KelvinException error = failure == null ? null : KelvinException.from(failure);
-      isLeaderUnknown = error != null && isRetryable(error.getCode());
-      if (error == null || !isLeaderUnknown) {
+      if (error == null || !isRetryable(error.getCode())) {
+        isLeaderUnknown = false;
         leaderIndex = index;
         timer.cancel();
         if (error == null) {
@@ -156,9 +158,11 @@ public final class LeaderClient implements Leader {
         }
         return;
       }
+      // A follower's refusal says nothing about a leader that is only slow.
+      isLeaderUnknown |= index == leaderIndex;
       Target target = targets.get(index);
       target.nextSendMillis = Long.MIN_VALUE;
-      target.resendDelayMillis = FIRST_RESEND_MILLIS;
+      target.unansweredCount = 0;
       // Every open call times out at the deadline, which must not hide the leader's own reason.
       if (error.getCode() != ErrorCode.NOT_LEADER
           && (error.getCode() != ErrorCode.TIMEOUT || target.failure == null)) {

@@ -1,5 +1,7 @@
 package io.kelvin.cluster;
 
+import io.kelvin.protocol.CoordinatorMemory;
+import io.kelvin.protocol.CoordinatorMemory.Share;
 import io.kelvin.protocol.FeatureLevels;
 import io.kelvin.protocol.Leader;
 import io.kelvin.protocol.LeaderMethods;
@@ -14,6 +16,7 @@ import io.kelvin.transport.NettyTransport;
 import io.kelvin.transport.PayloadPool;
 import io.kelvin.transport.ThreadEventLoop;
 import io.kelvin.transport.Transport;
+import io.kelvin.transport.UnauthenticatedConnections;
 import io.kelvin.transport.WireVersions;
 import io.kelvin.transport.http.HttpHandler;
 import io.kelvin.transport.http.HttpServer;
@@ -86,7 +89,12 @@ public final class NodeRuntime implements AutoCloseable {
               config.port(),
               bufferBytes,
               isStorage ? MAX_STORAGE_REQUEST_BYTES : MAX_REQUEST_BYTES);
-      transport = own(new NettyTransport(threads, options));
+      transport =
+          own(
+              new NettyTransport(
+                  threads,
+                  options,
+                  getUnauthenticatedBytes(Share.UNAUTHENTICATED_NODE_CONNECTIONS)));
     } catch (RuntimeException failure) {
       close();
       throw failure;
@@ -147,8 +155,19 @@ public final class NodeRuntime implements AutoCloseable {
   public void startHttpServer(HttpHandler handler) {
     HostPort address = new HostPort(config.bindHost(), config.httpPort());
     httpUrl =
-        own(new HttpServer(threads, address, config.cluster().tls(), handler))
+        own(new HttpServer(
+                threads,
+                address,
+                config.cluster().tls(),
+                handler,
+                getUnauthenticatedBytes(Share.UNAUTHENTICATED_HTTP_CONNECTIONS)))
             .getUrl(config.host());
+  }
+
+  private long getUnauthenticatedBytes(Share coordinatorShare) {
+    return config.role() == NodeRole.NODE_ROLE_COORDINATOR
+        ? CoordinatorMemory.ofThisProcess().getBytes(coordinatorShare)
+        : UnauthenticatedConnections.getDefaultCapacityBytes();
   }
 
   /** Runs {@code heartbeats} until the runtime closes, and then tells the leader of the stop. */

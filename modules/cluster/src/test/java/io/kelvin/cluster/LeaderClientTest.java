@@ -73,6 +73,16 @@ class LeaderClientTest {
   }
 
   @Test
+  void slowLeaderStaysKnownUntilItsCallTimesOut() {
+    coordinators.pausedAddresses.add("a");
+    call(2500, 2000);
+    assertTrue(coordinators.calledAddresses.contains("b"));
+    assertFalse(client.isLeaderUnknown());
+    coordinators.advance(1000);
+    assertTrue(client.isLeaderUnknown());
+  }
+
+  @Test
   void retriesOnlyTransientErrorsAndNamesThem() {
     coordinators.error = new KelvinException(ErrorCode.CONFLICT, "the tile exists");
     assertEquals(coordinators.error, call(10_000, 10).exceptionNow());

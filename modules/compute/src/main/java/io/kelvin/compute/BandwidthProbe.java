@@ -1,6 +1,7 @@
 package io.kelvin.compute;
 
 import com.google.protobuf.ByteString;
+import io.kelvin.core.Backoff;
 import io.kelvin.protocol.BlobMethods;
 import io.kelvin.protocol.proto.EchoMessage;
 import io.kelvin.protocol.proto.Empty;
@@ -16,8 +17,10 @@ import java.util.List;
 public final class BandwidthProbe {
   private static final EchoMessage ECHO_REQUEST =
       EchoMessage.newBuilder().setPadding(ByteString.copyFrom(new byte[64 << 10])).build();
-  private static final long INTERVAL_MILLIS = 5_000;
-  private static final long MAX_INTERVAL_MILLIS = 60_000;
+
+  /** Each echo on a slow link takes bandwidth from the work that only this node can do. */
+  private static final Backoff INTERVALS = new Backoff(5_000, 60_000);
+
   private static final long TIMEOUT_MILLIS = 10_000;
   private static final long MAX_TRANSFER_MILLIS = 500;
   private static final int ROUND_TRIPS_PER_ECHO = 2;
@@ -28,7 +31,6 @@ public final class BandwidthProbe {
   private final Transport transport;
   private final EventLoop loop;
   private long nextProbeMillis = Long.MIN_VALUE;
-  private long intervalMillis = INTERVAL_MILLIS;
   private int addressIndex;
   private int slowEchoCount;
   private boolean isPending;
@@ -50,7 +52,9 @@ public final class BandwidthProbe {
     }
     isPending = true;
     long startMillis = loop.getMillis();
-    nextProbeMillis = startMillis + intervalMillis;
+    nextProbeMillis =
+        startMillis
+            + INTERVALS.getDelayMillis(Math.max(1, slowEchoCount - MIN_SLOW_ECHO_COUNT + 1));
     addressIndex = (addressIndex + 1) % addresses.size();
     String address = addresses.get(addressIndex);
     transport
@@ -76,10 +80,6 @@ public final class BandwidthProbe {
               isPending = false;
               if (loop.getMillis() <= deadlineMillis) {
                 slowEchoCount = 0;
-                intervalMillis = INTERVAL_MILLIS;
-              } else if (isLinkSlow()) {
-                // Each echo takes bandwidth from the work that only this node can do.
-                intervalMillis = Math.min(2 * intervalMillis, MAX_INTERVAL_MILLIS);
               } else if (++slowEchoCount < MIN_SLOW_ECHO_COUNT) {
                 nextProbeMillis = Long.MIN_VALUE;
               }

@@ -29,7 +29,10 @@ record DataRoutes(
 
   private CompletableFuture<HttpResponse> uploadTile(HttpRequest request) {
     Ticket ticket = urls.readUploadTicket(request);
-    return checker.checkUpload(ticket).thenCompose(_ -> uploadTile(request, ticket.tokenId()));
+    return checker
+        .checkUpload(ticket)
+        .thenAccept(uploader::setMaxRunningCount)
+        .thenCompose(_ -> uploadTile(request, ticket.tokenId()));
   }
 
   private CompletableFuture<HttpResponse> uploadTile(HttpRequest request, long tokenId) {

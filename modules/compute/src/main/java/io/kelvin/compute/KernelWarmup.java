@@ -28,50 +28,59 @@ public final class KernelWarmup {
   /** The resolution of a process's CPU time on Linux. */
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
 
-  private KernelWarmup() {}
+  private final List<WarmupTiles.Tile> tiles;
+  private final List<WarmupTiles.Tile> segments = WarmupTiles.loadSegments();
+  private final List<WarmupQuery> queries;
+  private int stepCount;
+
+  KernelWarmup(List<WarmupTiles.Tile> tiles) {
+    loadBufferClasses();
+    this.tiles = tiles;
+    queries = WarmupQueries.createQueries(tiles);
+  }
 
   /** For benchmarks of the kernels alone; returns whether all rounds ran within the timeout. */
   public static boolean warmUpKernels(Duration timeout) {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    return warmUpKernels(WarmupTiles.createTiles(), deadlineNanos);
+    return new KernelWarmup(WarmupTiles.loadTiles()).runRounds(1, deadlineNanos);
   }
 
   /**
-   * Runs on the calling thread, until about {@code deadlineNanos} at the latest.
+   * Continues on the calling thread, until about {@code deadlineNanos} at the latest.
    *
-   * @return whether all rounds ran
+   * @return whether {@link #getProgress} has reached {@code progress}
    */
-  static boolean warmUpKernels(List<WarmupTiles.Tile> tiles, long deadlineNanos) {
-    loadBufferClasses();
-    List<WarmupQuery> queries = WarmupQueries.createQueries(tiles);
-    List<WarmupTiles.Tile> segments =
-        tiles.stream()
-            .takeWhile(_ -> System.nanoTime() - deadlineNanos < 0)
-            .map(WarmupTiles::transcodeTile)
-            .toList();
+  boolean runRounds(double progress, long deadlineNanos) {
     CompilationMXBean compilers = ManagementFactory.getCompilationMXBean();
-    for (int round = 0; round < ROUND_COUNT; round++) {
-      for (int index = 0; index < queries.size(); index++) {
-        if (System.nanoTime() - deadlineNanos >= 0) {
-          return false;
-        }
-        long startMillis = compilers.getTotalCompilationTime();
-        WarmupQuery query = queries.get(index);
-        // Both formats from the first round on, so that no compilation omits a decoder.
-        ((round + index) % 2 == 0 ? tiles : segments).forEach(query::addLocally);
-        if ((round + index) % FINISH_INTERVAL == 0) {
-          WarmupQuery other = queries.get((index + 1) % queries.size());
-          tiles.forEach(query::addAsRows);
-          query.addShared(tiles.get(round % tiles.size()), other);
-          query.finishBlocks();
-        }
-        TileIndex.parse(tiles.get((round + index) % tiles.size()).bytes());
-        if (compilers.getTotalCompilationTime() - startMillis >= MIN_BUSY_COMPILER_MILLIS) {
-          awaitCompilers(deadlineNanos);
-        }
+    for (; getProgress() < progress; stepCount++) {
+      if (System.nanoTime() - deadlineNanos >= 0) {
+        return false;
+      }
+      long startMillis = compilers.getTotalCompilationTime();
+      runQuery(stepCount / queries.size(), stepCount % queries.size());
+      if (compilers.getTotalCompilationTime() - startMillis >= MIN_BUSY_COMPILER_MILLIS) {
+        awaitCompilers(deadlineNanos);
       }
     }
     return true;
+  }
+
+  /** Returns the share of the rounds that have run. */
+  double getProgress() {
+    return (double) stepCount / (ROUND_COUNT * queries.size());
+  }
+
+  private void runQuery(int round, int index) {
+    WarmupQuery query = queries.get(index);
+    // Both formats from the first round on, so that no compilation omits a decoder.
+    ((round + index) % 2 == 0 ? tiles : segments).forEach(query::addLocally);
+    if ((round + index) % FINISH_INTERVAL == 0) {
+      WarmupQuery other = queries.get((index + 1) % queries.size());
+      tiles.forEach(query::addAsRows);
+      query.addShared(tiles.get(round % tiles.size()), other);
+      query.finishBlocks();
+    }
+    TileIndex.parse(tiles.get((round + index) % tiles.size()).bytes());
   }
 
   /** The validator of uploads has vector kernels of its own; see journal/ingest-speed.md. */

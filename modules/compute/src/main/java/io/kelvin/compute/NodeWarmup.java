@@ -17,6 +17,9 @@ final class NodeWarmup {
   /** The heap of a smaller node is less than the budgets of the warm-up's own nodes. */
   private static final long MIN_QUERY_WARMUP_MEMORY_BYTES = 256 << 20;
 
+  /** The kernels' later rounds gain less than the first queries; see journal/query-warm-up.md. */
+  private static final double FIRST_KERNEL_PROGRESS = 0.25;
+
   private NodeWarmup() {}
 
   /** Returns within about the node's warm-up timeout. */
@@ -24,15 +27,18 @@ final class NodeWarmup {
     Duration timeout = config.warmupTimeout();
     long startNanos = System.nanoTime();
     long deadlineNanos = startNanos + timeout.toNanos();
-    List<WarmupTiles.Tile> tiles = WarmupTiles.createTiles();
-    if (!KernelWarmup.warmUpKernels(tiles, deadlineNanos)) {
-      LOG.info(
-          "the kernels are not all compiled after node.warmup_seconds={}", timeout.toSeconds());
-      return;
-    }
-    long kernelNanos = System.nanoTime() - startNanos;
+    List<WarmupTiles.Tile> tiles = WarmupTiles.loadTiles();
+    KernelWarmup kernels = new KernelWarmup(tiles);
+    long kernelNanos = 0;
     if (config.memoryBudgetBytes() >= MIN_QUERY_WARMUP_MEMORY_BYTES) {
+      kernels.runRounds(FIRST_KERNEL_PROGRESS, deadlineNanos);
+      kernelNanos = System.nanoTime() - startNanos;
       QueryWarmup.warmUpQueries(tiles, config.dataDirectory(), deadlineNanos);
+    }
+    if (!kernels.runRounds(1, deadlineNanos)) {
+      LOG.info(
+          "{}% of the kernels' warm-up ran within node.warmup_seconds={}",
+          Math.round(100 * kernels.getProgress()), timeout.toSeconds());
     }
     KernelWarmup.warmUpValidator(tiles, deadlineNanos);
     // This frees the code that later compilations have replaced, whose memory the next ones reuse.

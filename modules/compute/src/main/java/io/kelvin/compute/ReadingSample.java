@@ -3,9 +3,7 @@ package io.kelvin.compute;
 import io.kelvin.core.PositionSample;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
 
@@ -35,21 +33,18 @@ final class ReadingSample {
   private final List<Reading> readings = new ArrayList<>();
   private long addedCount;
 
-  /** A profile has many readings at one position, which one probe matches together. */
-  private final Map<Reading, Integer> unmatchedCounts = new HashMap<>();
-
-  private final Map<Long, List<Reading>> readingsByCell = new HashMap<>();
-
-  /** Has a bit for each key of {@link #readingsByCell}; most probes end here. */
+  /**
+   * Has a bit for each cell in which a sampled reading can have a partner; most probes end here.
+   */
   private final BitSet cellFilter = new BitSet(1 << FILTER_BITS_LOG2);
 
-  /** For each sampled reading that has a partner, whether one of them has its values. */
-  private final Map<Reading, Boolean> valueEqualities = new HashMap<>();
-
-  private int matchedCount;
+  private PartnerSearch partners;
+  private PartnerSearch equalPartners;
 
   ReadingSample(double toleranceDegrees) {
     this.toleranceDegrees = toleranceDegrees;
+    partners = new PartnerSearch(readings, toleranceDegrees, false);
+    equalPartners = partners;
   }
 
   void addReading(double lat, double lon, double timeMillis, long valueHash) {
@@ -64,10 +59,9 @@ final class ReadingSample {
   }
 
   void seal() {
+    partners = new PartnerSearch(readings, toleranceDegrees, false);
+    equalPartners = new PartnerSearch(readings, toleranceDegrees, true);
     for (Reading reading : readings) {
-      if (unmatchedCounts.merge(reading, 1, Integer::sum) > 1) {
-        continue;
-      }
       for (int corner = 0; corner < 4; corner++) {
         long cell =
             hashCell(
@@ -75,26 +69,16 @@ final class ReadingSample {
                 reading.lon() + ((corner & 2) == 0 ? -toleranceDegrees : toleranceDegrees),
                 reading.timeMillis());
         cellFilter.set(getFilterBit(cell));
-        List<Reading> cellReadings = readingsByCell.computeIfAbsent(cell, _ -> new ArrayList<>(1));
-        if (cellReadings.isEmpty() || !cellReadings.getLast().equals(reading)) {
-          cellReadings.add(reading);
-        }
       }
     }
   }
 
   /** Marks the sampled readings whose partner this reading is. */
   void probeReading(double lat, double lon, double timeMillis, long valueHash) {
-    long cell = hashCell(lat, lon, timeMillis);
-    if (!cellFilter.get(getFilterBit(cell))) {
-      return;
-    }
-    for (Reading reading : readingsByCell.getOrDefault(cell, List.of())) {
-      if (reading.timeMillis() == timeMillis && reading.hasPosition(lat, lon, toleranceDegrees)) {
-        valueEqualities.merge(reading, reading.valueHash() == valueHash, Boolean::logicalOr);
-        Integer count = unmatchedCounts.remove(reading);
-        matchedCount += count == null ? 0 : count;
-      }
+    if (cellFilter.get(getFilterBit(hashCell(lat, lon, timeMillis)))) {
+      Reading probe = new Reading(lat, lon, timeMillis, valueHash);
+      partners.matchPartners(probe);
+      equalPartners.matchPartners(probe);
     }
   }
 
@@ -108,22 +92,17 @@ final class ReadingSample {
 
   /** Returns an estimate of how many of all added readings have a partner. */
   long estimatePartnerCount() {
-    return Math.ceilDiv(addedCount * matchedCount, Math.max(1, readings.size()));
+    return Math.ceilDiv(addedCount * partners.countMatchedReadings(), Math.max(1, readings.size()));
   }
 
   /** Returns whether the readings with a partner all have its values, and these vary. */
   boolean hasEqualValues() {
-    return !valueEqualities.containsValue(false)
-        && valueEqualities.keySet().stream()
-                .mapToLong(Reading::valueHash)
-                .distinct()
-                .limit(2)
-                .count()
-            > 1;
+    return equalPartners.countMatchedReadings() == partners.countMatchedReadings()
+        && partners.streamMatchedReadings().mapToLong(Reading::valueHash).distinct().count() > 1;
   }
 
   float getPartnerShare() {
-    return (float) matchedCount / Math.max(1, readings.size());
+    return (float) partners.countMatchedReadings() / Math.max(1, readings.size());
   }
 
   float computeShare(Predicate<Reading> predicate) {

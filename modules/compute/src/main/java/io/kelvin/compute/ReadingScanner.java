@@ -1,5 +1,6 @@
 package io.kelvin.compute;
 
+import io.kelvin.compute.StoredTileReader.ColumnChunk;
 import io.kelvin.format.ColumnDecoder;
 import io.kelvin.format.ReadingHasher;
 import io.kelvin.format.TileIndex;
@@ -9,6 +10,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One pass over the readings of a stored tile that have valid coordinates, a chunk at a time. */
@@ -78,12 +81,17 @@ final class ReadingScanner {
   }
 
   private void readChunk(int chunk) {
-    boolean areAllValid =
-        variableColumns.isEmpty()
-            || variableColumns.stream()
-                .anyMatch(column -> index.getMissingCount(chunk, column) == 0);
-    Arrays.fill(isValid, areAllValid);
+    Arrays.fill(isValid, areAllValid(chunk));
     Arrays.fill(valueHashes, 0);
+    readColumns(chunk, listColumns(chunk));
+  }
+
+  private boolean areAllValid(int chunk) {
+    return variableColumns.isEmpty()
+        || variableColumns.stream().anyMatch(column -> index.getMissingCount(chunk, column) == 0);
+  }
+
+  private List<Integer> listColumns(int chunk) {
     List<Integer> columns = new ArrayList<>();
     for (int column = TileIndex.LAT_COLUMN; column <= TileIndex.TIME_COLUMN; column++) {
       int keyColumn = index.findKeyColumn(chunk, column);
@@ -92,19 +100,32 @@ final class ReadingScanner {
       }
       columns.add(column);
     }
-    if (!areAllValid || hashesValues) {
+    if (!areAllValid(chunk) || hashesValues) {
       variableColumns.stream()
           .filter(column -> index.getMissingCount(chunk, column) < index.getReadingCount(chunk))
           .forEach(columns::add);
     }
-    readColumns(chunk, columns);
+    return columns;
+  }
+
+  /**
+   * Returns, lazily, the reads of {@code columns} of {@code chunk}, and then of the later chunks.
+   */
+  private Stream<ColumnChunk> streamReads(int chunk, List<Integer> columns) {
+    return IntStream.range(chunk, index.getChunkCount())
+        .filter(chunkFilter)
+        .boxed()
+        .flatMap(
+            next ->
+                (next == chunk ? columns : listColumns(next))
+                    .stream().map(column -> new ColumnChunk(next, column)));
   }
 
   /** Starts each read from the last one's completion; a chain of futures could exceed the stack. */
   private void readColumns(int chunk, List<Integer> columns) {
     int column = columns.removeFirst();
     reader
-        .readColumn(index, chunk, column)
+        .readColumn(index, new ColumnChunk(chunk, column), streamReads(chunk, columns))
         .thenAcceptAsync(
             bytes -> {
               decodeColumn(chunk, column, bytes);

@@ -6,6 +6,7 @@ import io.kelvin.protocol.proto.CheckTicketRequest;
 import io.kelvin.protocol.proto.CheckTicketResponse;
 import io.kelvin.storage.BlobContext;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -15,45 +16,62 @@ final class TicketChecker {
   private static final long UPLOAD_CACHE_MILLIS = 1000;
 
   private final BlobContext context;
-  private final Map<Long, CheckTicketResponse> recentResponsesByTokenId = new ConcurrentHashMap<>();
+  private final Map<Long, CompletableFuture<CheckTicketResponse>> uploadChecksByTokenId =
+      new ConcurrentHashMap<>();
 
   TicketChecker(BlobContext context) {
     this.context = context;
   }
 
   CompletableFuture<Void> checkDownload(Ticket ticket) {
-    return callLeader(ticket).thenAccept(response -> ticket.checkExpiry(response.getEpochMillis()));
-  }
-
-  /** A recent confirmation suffices, since the leader checks the token again at the commit. */
-  CompletableFuture<Void> checkUpload(Ticket ticket) {
-    CheckTicketResponse recent = recentResponsesByTokenId.get(ticket.tokenId());
-    return (recent != null
-            ? CompletableFuture.completedFuture(recent)
-            : callLeader(ticket).thenApply(response -> cacheResponse(ticket.tokenId(), response)))
+    return callLeader(ticket, "")
         .thenAccept(response -> ticket.checkExpiry(response.getEpochMillis()));
   }
 
-  private CheckTicketResponse cacheResponse(long tokenId, CheckTicketResponse response) {
-    if (recentResponsesByTokenId.putIfAbsent(tokenId, response) == null) {
-      context
-          .loop()
-          .execute(
-              () ->
-                  context
-                      .loop()
-                      .schedule(
-                          UPLOAD_CACHE_MILLIS, () -> recentResponsesByTokenId.remove(tokenId)));
+  /**
+   * Returns how many uploads this node may run at once, or 0 for no limit. A pending or recent
+   * confirmation suffices, since the leader checks the token again at the commit.
+   */
+  CompletableFuture<Integer> checkUpload(Ticket ticket) {
+    CompletableFuture<CheckTicketResponse> check = new CompletableFuture<>();
+    CompletableFuture<CheckTicketResponse> earlierCheck =
+        uploadChecksByTokenId.putIfAbsent(ticket.tokenId(), check);
+    if (earlierCheck == null) {
+      startUploadCheck(ticket, check);
     }
-    return response;
+    return Objects.requireNonNullElse(earlierCheck, check)
+        .thenApply(
+            response -> {
+              ticket.checkExpiry(response.getEpochMillis());
+              return response.getMaxRunningUploadCount();
+            });
   }
 
-  private CompletableFuture<CheckTicketResponse> callLeader(Ticket ticket) {
+  private void startUploadCheck(Ticket ticket, CompletableFuture<CheckTicketResponse> check) {
+    Runnable removal = () -> uploadChecksByTokenId.remove(ticket.tokenId());
+    callLeader(ticket, context.self().getNodeId())
+        .whenCompleteAsync(
+            (response, failure) -> {
+              if (failure == null) {
+                context.loop().schedule(UPLOAD_CACHE_MILLIS, removal);
+                check.complete(response);
+              } else {
+                removal.run();
+                check.completeExceptionally(failure);
+              }
+            },
+            context.loop());
+  }
+
+  private CompletableFuture<CheckTicketResponse> callLeader(Ticket ticket, String uploadRelayId) {
     return context
         .leader()
         .call(
             LeaderMethods.CHECK_TICKET,
-            CheckTicketRequest.newBuilder().setTokenId(ticket.tokenId()).build(),
+            CheckTicketRequest.newBuilder()
+                .setTokenId(ticket.tokenId())
+                .setUploadRelayId(uploadRelayId)
+                .build(),
             LEADER_TIMEOUT_MILLIS);
   }
 }

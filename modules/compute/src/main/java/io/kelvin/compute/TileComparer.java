@@ -20,11 +20,18 @@ final class TileComparer {
   /** One sample, of up to 2.5 MiB, and the buffers of a chunk. */
   private static final long BYTES_PER_SHARED_COUNT = 3584 << 10;
 
+  /**
+   * A column chunk can be under 1 KB, and each request costs a round trip and a seek per column.
+   */
+  private static final int PREFETCH_MEMORY_DIVISOR = 8;
+
   private final BlobContext context;
+  private final long prefetchBytes;
   private final ByteBudget budget;
 
   TileComparer(BlobContext context, long memoryBytes) {
     this.context = context;
+    prefetchBytes = memoryBytes / PREFETCH_MEMORY_DIVISOR;
     budget = new ByteBudget(memoryBytes);
   }
 
@@ -47,12 +54,15 @@ final class TileComparer {
 
   private CompletableFuture<TileComparison> compareTiles(
       CompareTilesRequest request, Set<String> failedAddresses) {
-    StoredTileReader first = new StoredTileReader(context, request.getFirst(), failedAddresses);
-    StoredTileReader second = new StoredTileReader(context, request.getSecond(), failedAddresses);
+    StoredTileReader first =
+        new StoredTileReader(context, request.getFirst(), failedAddresses, prefetchBytes);
+    StoredTileReader second =
+        new StoredTileReader(context, request.getSecond(), failedAddresses, prefetchBytes);
     long bytes =
         (request.getScope() == CompareTilesRequest.Scope.POSITIONS
                 ? BYTES_PER_POSITION_COMPARISON
                 : BYTES_PER_SHARED_COUNT)
+            + prefetchBytes
             + first.estimateHeapBytes()
             + second.estimateHeapBytes();
     return budget

@@ -15,6 +15,7 @@ import io.kelvin.protocol.StatsMessages;
 import io.kelvin.protocol.proto.BlobCopy;
 import io.kelvin.protocol.proto.BlobId;
 import io.kelvin.protocol.proto.CommitUploadRequest;
+import io.kelvin.protocol.proto.Empty;
 import io.kelvin.protocol.proto.NodeInfo;
 import io.kelvin.protocol.proto.PlaceTileRequest;
 import io.kelvin.protocol.proto.PlaceTileResponse;
@@ -84,7 +85,11 @@ final class TileReplication {
   /** Avoids the nodes that have failed, unless too few others remain. */
   private CompletableFuture<PlaceTileResponse> placeTile() {
     PlaceTileRequest request =
-        PlaceTileRequest.newBuilder().setUpload(upload).setLength(source.getLength()).build();
+        PlaceTileRequest.newBuilder()
+            .setUpload(upload)
+            .setLength(source.getLength())
+            .setRelayId(context.self().getNodeId())
+            .build();
     if (failuresByNodeId.isEmpty()) {
       return context.leader().call(LeaderMethods.PLACE_TILE, request, leaderTimeoutMillis);
     }
@@ -109,6 +114,11 @@ final class TileReplication {
       new PeerProber(context.transport(), context.loop())
           .watchCall(
               target.getAddress(), copy, PROBE_INTERVAL_MILLIS, PROBE_TIMEOUT_MILLIS * attempt);
+      if (attempt == 1) {
+        // The tile's own fsync can block the disk's probe for this long.
+        long syncMillis = BlobWriter.getMaxTransferMillis(source.getLength(), 0);
+        watchDisk(target.getAddress(), copy, PROBE_INTERVAL_MILLIS + syncMillis);
+      }
       CompletableFuture<List<BlobCopy>> outcome =
           copy.thenApply(List::of)
               .exceptionally(
@@ -125,6 +135,28 @@ final class TileReplication {
               });
     }
     return copies;
+  }
+
+  /** Fails {@code copy} once the node reports that its disk completes no write. */
+  private void watchDisk(String address, CompletableFuture<BlobCopy> copy, long delayMillis) {
+    context.loop().schedule(delayMillis, () -> checkDisk(address, copy));
+  }
+
+  private void checkDisk(String address, CompletableFuture<BlobCopy> copy) {
+    if (copy.isDone()) {
+      return;
+    }
+    context
+        .transport()
+        .call(address, BlobMethods.CHECK_WRITES, Empty.getDefaultInstance(), PROBE_TIMEOUT_MILLIS)
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null && KelvinException.from(failure).getCode() == ErrorCode.REFUSED) {
+                copy.completeExceptionally(failure);
+              } else {
+                watchDisk(address, copy, PROBE_INTERVAL_MILLIS);
+              }
+            });
   }
 
   private CompletableFuture<TileAcknowledgement> commitOrRetry(

@@ -34,12 +34,24 @@ public final class TileUploader {
   /** An upload that exceeds the budget runs alone, in the heap's margin. */
   private final long maxIndexLength;
 
+  private final long memoryBytes;
+
+  /** What a new upload takes of the budget, which thereby also enforces the leader's limit. */
+  private volatile long bytesPerUpload = BYTES_PER_UPLOAD;
+
   /** Creates an uploader that runs as many uploads at once as {@code memoryBytes} allows. */
   public TileUploader(BlobContext context, long memoryBytes) {
     this.context = context;
+    this.memoryBytes = memoryBytes;
     budget = new ByteBudget(memoryBytes);
     comparer = new TileComparer(context, memoryBytes);
     maxIndexLength = 2 * memoryBytes;
+  }
+
+  /** Applies to later uploads; 0 leaves only the limit of the memory. */
+  void setMaxRunningCount(int maxRunningCount) {
+    bytesPerUpload =
+        Math.max(BYTES_PER_UPLOAD, maxRunningCount == 0 ? 0 : memoryBytes / maxRunningCount);
   }
 
   TileComparer getComparer() {
@@ -81,7 +93,8 @@ public final class TileUploader {
             context.tileExecutor());
     PrefixedBody prefixedBody = new PrefixedBody(metadataBody);
     AtomicLong heldBytes =
-        new AtomicLong(BYTES_PER_UPLOAD + BYTES_PER_METADATA_BYTE * metadataLength);
+        new AtomicLong(
+            Math.max(bytesPerUpload, BYTES_PER_UPLOAD + BYTES_PER_METADATA_BYTE * metadataLength));
     CompletableFuture<TileUpload> describedUpload =
         budget
             .acquire(heldBytes.get())

@@ -3,6 +3,7 @@ package io.kelvin.compute;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.kelvin.cluster.NodeRuntime;
 import io.kelvin.format.SegmentDescription;
 import io.kelvin.format.SegmentInput;
 import io.kelvin.format.SegmentWriter;
@@ -10,6 +11,7 @@ import io.kelvin.format.TileEncoder;
 import io.kelvin.format.TileFormat;
 import io.kelvin.format.TileIndex;
 import io.kelvin.protocol.BlobMessages;
+import io.kelvin.protocol.BlobMethods;
 import io.kelvin.protocol.BlobWriter;
 import io.kelvin.protocol.DriverMethods;
 import io.kelvin.protocol.proto.CompareTilesRequest;
@@ -28,6 +30,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,17 +38,22 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class CompactedComparisonTest {
+  /** That of a compute node of 16 MiB. */
+  private static final int PREFETCH_BYTES = 256 << 10;
+
   private static final int SEGMENT_COUNT = 3;
   private static final long TIMEOUT_MILLIS = 60_000;
 
   private RelayCluster cluster;
+  private NodeRuntime storageNode;
   private String storageAddress;
   private long lastBlobId;
 
   @BeforeEach
   void startCluster(@TempDir Path directory) throws IOException {
     cluster = new RelayCluster(directory);
-    storageAddress = cluster.startStorageNode(Long.MAX_VALUE).getInfo().getAddress();
+    storageNode = cluster.startStorageNode(Long.MAX_VALUE);
+    storageAddress = storageNode.getInfo().getAddress();
   }
 
   @AfterEach
@@ -76,6 +84,26 @@ class CompactedComparisonTest {
       assertEquals(
           compareTiles(scope, stored, upload), compareTiles(scope, compacted.build(), upload));
     }
+  }
+
+  @Test
+  void comparisonReadsManyColumnChunksPerRequest() {
+    var dataset =
+        new SyntheticDataset(
+            Layout.POINTS, 1, 400, SyntheticDataset.DEFAULT_START, 1, Box.GLOBE, null);
+    byte[] tile = TileEncoder.encode(dataset.generateTile(0)).bytes();
+    TileComparison comparison =
+        compareTiles(Scope.SHARED_READINGS, storeFile(tile), storeFile(tile));
+    assertTrue(comparison.getSharedReadings().getHasEqualValues());
+    long requestCount =
+        storageNode
+            .getTransport()
+            .getReceivedCallCounts()
+            .getOrDefault(BlobMethods.READ_BLOBS.name(), 0L);
+    // Each tile takes one request for its index, and requests that are at least half full.
+    long maxRequestCount = 2L * (1 + Math.ceilDiv(tile.length, PREFETCH_BYTES / 2));
+    assertTrue(
+        requestCount >= 4 && requestCount <= maxRequestCount, "requestCount is " + requestCount);
   }
 
   private TileComparison compareTiles(Scope scope, Tile first, Tile second) {

@@ -1,5 +1,6 @@
 package io.kelvin.compute;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -15,9 +16,10 @@ class KernelWarmupTest {
   /** With assertions on, the accumulators check every value against the tiles' statistics. */
   @Test
   void everyQueryScansAndFinishesEveryTile() {
-    var tiles = WarmupTiles.createTiles();
+    var tiles = WarmupTiles.loadTiles();
     var queries = WarmupQueries.createQueries(tiles);
-    var segments = tiles.stream().map(WarmupTiles::transcodeTile).toList();
+    var segments = WarmupTiles.loadSegments();
+    assertEquals(tiles.size(), segments.size());
     for (WarmupQuery query : queries) {
       segments.forEach(query::addLocally);
       tiles.forEach(query::addLocally);

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class QueryWarmupTest {
-  private static final List<WarmupTiles.Tile> TILES = WarmupTiles.createTiles();
+  private static final List<WarmupTiles.Tile> TILES = WarmupTiles.loadTiles();
 
   @TempDir Path directory;
 

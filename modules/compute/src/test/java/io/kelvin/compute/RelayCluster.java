@@ -37,6 +37,7 @@ final class RelayCluster implements AutoCloseable {
   final NodeRuntime compute;
   volatile long leaderEpochMillis = System.currentTimeMillis();
   volatile boolean isTokenRevoked;
+  volatile int maxRunningUploadCount;
   private final Path directory;
   private final IoThreads threads = new IoThreads(1, 1 << 20);
   private final List<NodeRuntime> nodes = new ArrayList<>();
@@ -105,7 +106,11 @@ final class RelayCluster implements AutoCloseable {
       throw new KelvinException(ErrorCode.UNAUTHENTICATED, "the token has been revoked");
     }
     return CompletableFuture.completedFuture(
-        Envelope.of(CheckTicketResponse.newBuilder().setEpochMillis(leaderEpochMillis).build()));
+        Envelope.of(
+            CheckTicketResponse.newBuilder()
+                .setEpochMillis(leaderEpochMillis)
+                .setMaxRunningUploadCount(maxRunningUploadCount)
+                .build()));
   }
 
   private NodeConfig createConfig(String role, long maxStoredBytes) {

@@ -33,12 +33,17 @@ import java.nio.ByteOrder;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -63,6 +68,7 @@ class TileUploadTest {
   private final Queue<List<CompareTilesRequest>> requiredComparisons =
       new ConcurrentLinkedQueue<>();
   private long lastBlobId;
+  private volatile long maxUncommittedCount;
   private RelayCluster cluster;
 
   @BeforeEach
@@ -126,6 +132,22 @@ class TileUploadTest {
     }
     upload(TILE, 200);
     assertCommittedOn(nodes);
+  }
+
+  @Test
+  void runsNoMoreUploadsThanTheLeaderAllows() throws Exception {
+    addNode(Long.MAX_VALUE);
+    addNode(Long.MAX_VALUE);
+    cluster.maxRunningUploadCount = 1;
+    try (ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (Future<Map<String, Object>> reply :
+          clients.invokeAll(
+              Collections.<Callable<Map<String, Object>>>nCopies(6, () -> upload(TILE, 200)))) {
+        assertEquals("a b.nc", reply.get().get("tile_id"));
+      }
+    }
+    assertEquals(6, commits.size());
+    assertEquals(1, maxUncommittedCount);
   }
 
   @Test
@@ -283,6 +305,7 @@ class TileUploadTest {
   }
 
   private CompletableFuture<PlaceTileResponse> placeTile(PlaceTileRequest request) {
+    maxUncommittedCount = Math.max(maxUncommittedCount, lastBlobId + 1 - commits.size());
     List<NodeInfo> targets =
         candidates.stream()
             .filter(node -> !request.getExcludedNodeIdsList().contains(node.getNodeId()))

@@ -164,6 +164,7 @@ final class LoopStateMachine<C extends MessageLite, R> extends BaseStateMachine 
   @Override
   public void reinitialize() throws IOException {
     store.refreshLatest();
+    runOnLoop(state::discardState);
     loadLatestSnapshot();
   }
 

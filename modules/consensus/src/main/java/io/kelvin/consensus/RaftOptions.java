@@ -28,18 +28,15 @@ public record RaftOptions(
     int warmUpEntryCount) {
 
   /**
-   * Creates options with the default election timeout, snapshot threshold and warm-up. The log's
-   * cache holds about one threshold of entries, so a small heap gets a smaller threshold.
+   * Creates options with the default election timeout and warm-up. The log's cache holds about
+   * {@code snapshotThresholdBytes} of entries.
    */
   public RaftOptions(
-      String selfId, List<RaftMember> members, Path directory, boolean allowMissingMembers) {
-    this(
-        selfId,
-        members,
-        directory,
-        allowMissingMembers,
-        500,
-        Math.min(32L << 20, Runtime.getRuntime().maxMemory() / 16),
-        1000);
+      String selfId,
+      List<RaftMember> members,
+      Path directory,
+      boolean allowMissingMembers,
+      long snapshotThresholdBytes) {
+    this(selfId, members, directory, allowMissingMembers, 500, snapshotThresholdBytes, 1000);
   }
 }

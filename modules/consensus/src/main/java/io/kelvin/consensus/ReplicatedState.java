@@ -29,6 +29,12 @@ public interface ReplicatedState<C, R> {
   Snapshot captureSnapshot();
 
   /**
+   * Frees the state before a later snapshot is read, so that the heap never holds both. Until that
+   * replaces it, the member looks like one with an empty disk.
+   */
+  default void discardState() {}
+
+  /**
    * Reads what a {@link Snapshot} wrote, on any thread, and returns the action that replaces the
    * state with it on the event loop.
    */

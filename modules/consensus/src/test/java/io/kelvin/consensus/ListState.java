@@ -13,7 +13,7 @@ import java.util.List;
 
 /** Appends each command to a list and returns its index; rejects the command "reject". */
 final class ListState implements ReplicatedState<StringValue, Integer> {
-  private List<String> values = new ArrayList<>();
+  private volatile List<String> values = new ArrayList<>();
   private int restoreCount;
 
   List<String> getValues() {
@@ -51,7 +51,15 @@ final class ListState implements ReplicatedState<StringValue, Integer> {
   }
 
   @Override
+  public void discardState() {
+    values = new ArrayList<>();
+  }
+
+  @Override
   public Runnable readSnapshot(InputStream input) throws IOException {
+    if (!values.isEmpty()) {
+      throw new IOException("the heap would hold two states");
+    }
     DataInputStream data = new DataInputStream(input);
     List<String> restored = new ArrayList<>();
     for (int remaining = data.readInt(); remaining > 0; remaining--) {

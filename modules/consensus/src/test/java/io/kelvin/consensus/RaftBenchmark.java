@@ -160,7 +160,7 @@ public final class RaftBenchmark {
               new NettyTransport.Options(
                   address, address.host(), TestGroup.SECRET, null, false, 64 << 20, 64 << 20));
       String id = members.get(index).id();
-      RaftOptions options = new RaftOptions(id, members, directory.resolve(id), false);
+      RaftOptions options = new RaftOptions(id, members, directory.resolve(id), false, 32 << 20);
       log = new RatisLog<>(options, new ListState(), loop, transport);
     }
 

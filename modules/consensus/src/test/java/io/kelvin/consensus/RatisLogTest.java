@@ -171,6 +171,28 @@ class RatisLogTest {
     }
   }
 
+  /** {@link ListState} fails to read a snapshot while it has values. */
+  @Test
+  void runningMemberDiscardsItsStateBeforeItReadsASnapshot() {
+    try (TestGroup group = new TestGroup(directory, "a", "b", "c")) {
+      group.setSnapshotThresholdBytes(16 << 10);
+      List<String> ids = group.getOtherIds(group.startAll().id);
+      group.commit("first");
+      group.waitForAgreement();
+      Member follower = group.getMember(ids.getFirst());
+      group.setIsolated(follower.id, true);
+      for (int index = 0; index < 100; index++) {
+        group.commit(index + "x".repeat(1000));
+      }
+      for (String id : group.getOtherIds(follower.id)) {
+        TestGroup.waitUntil("the log is compacted", () -> !hasFirstSegment(group.getDirectory(id)));
+      }
+      group.setIsolated(follower.id, false);
+      assertEquals(101, group.waitForAgreement().size());
+      assertTrue(follower.evaluate(follower.state::getRestoreCount) > 0);
+    }
+  }
+
   private static boolean hasFirstSegment(Path directory) {
     Path logDirectory = directory.resolve(RatisSettings.GROUP_ID.getUuid() + "/current");
     return Arrays.stream(logDirectory.toFile().list())

@@ -18,6 +18,8 @@ import io.kelvin.coordinator.term.AbsenceTimeouts;
 import io.kelvin.coordinator.term.CompactionOptions;
 import io.kelvin.coordinator.term.LeaderOptions;
 import io.kelvin.coordinator.term.LeaderTerm;
+import io.kelvin.protocol.CoordinatorMemory;
+import io.kelvin.protocol.CoordinatorMemory.Share;
 import io.kelvin.protocol.proto.Command;
 import io.kelvin.protocol.proto.CommandResult;
 import io.kelvin.protocol.proto.UserLimits;
@@ -34,7 +36,7 @@ public final class CoordinatorNode implements AutoCloseable {
   public static final String RAFT_DIRECTORY_NAME = "raft";
 
   private static final int WORKER_THREAD_COUNT = 2;
-  private static final int COMMAND_BUFFER_HEAP_DIVISOR = 32;
+  private static final CoordinatorMemory MEMORY = CoordinatorMemory.ofThisProcess();
 
   private final NodeRuntime runtime;
 
@@ -67,7 +69,7 @@ public final class CoordinatorNode implements AutoCloseable {
     Transport raftTransport =
         new IdentityTransport(runtime.getTransport(), identity, config.nodeId());
     CommandBuffer commandBuffer =
-        new CommandBuffer(catalog, Runtime.getRuntime().maxMemory() / COMMAND_BUFFER_HEAP_DIVISOR);
+        new CommandBuffer(catalog, MEMORY.getBytes(Share.BACKUP_COMMANDS));
     RatisLog<Command, CommandResult> log =
         runtime.own(new RatisLog<>(createRaftOptions(config), commandBuffer, loop, raftTransport));
     Coordinator coordinator =
@@ -97,7 +99,8 @@ public final class CoordinatorNode implements AutoCloseable {
             .map(coordinator -> new RaftMember(coordinator.id(), coordinator.address()))
             .toList(),
         config.dataDirectory().resolve(RAFT_DIRECTORY_NAME),
-        config.isMissingMembersAllowed());
+        config.isMissingMembersAllowed(),
+        MEMORY.getBytes(Share.RAFT_LOG));
   }
 
   private static LeaderOptions createLeaderOptions(ClusterConfig cluster) {
@@ -112,7 +115,7 @@ public final class CoordinatorNode implements AutoCloseable {
             1_000 * cluster.get(Setting.REPAIR_GRACE_SECONDS),
             1_000 * cluster.get(Setting.OUTAGE_TIMEOUT_SECONDS)),
         (int) cluster.get(Setting.MAX_FEATURE_LEVEL),
-        Runtime.getRuntime().maxMemory(),
+        MEMORY.heapBytes(),
         CompactionOptions.fromSettings(cluster.isBackgroundCompactionEnabled(), cluster::get),
         UserLimits.newBuilder()
             .setMaxQueries((int) cluster.get(Setting.USER_MAX_QUERIES))

@@ -1,6 +1,7 @@
 package io.kelvin.coordinator;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -302,6 +303,21 @@ class AdmissionTest {
     assertEquals(Set.of(1L, 2L, 201L), grants.keySet());
     runScheduler(100);
     assertEquals(List.of(), listPreemptedIds());
+  }
+
+  @Test
+  void victimWithAnEarlierDeadlineDoesNotTakeItsMemoryBack() {
+    ReserveMemoryRequest.Builder victim = createRequest(2, 0, CAPACITY * 3 / 8, 0.1);
+    reserve(createRequest(1, 0, CAPACITY / 2, 0.1), "a");
+    reserve(victim, "a");
+    reserve(createRequest(3, 0, CAPACITY / 16, 0.1), "b");
+    reserve(createRequest(4, 0, CAPACITY / 4, 0.1), "b");
+    runScheduler(500);
+    assertEquals(List.of(2L), listPreemptedIds());
+
+    var regrant = admission.reserveMemory(victim.setHasYielded(true).build(), "a", "", 10_000);
+    assertTrue(grants.containsKey(4L));
+    assertFalse(regrant.isDone());
   }
 
   @Test

@@ -11,6 +11,7 @@ import io.kelvin.coordinator.compaction.CompactionStatus;
 import io.kelvin.coordinator.term.CompactionOptions;
 import io.kelvin.coordinator.term.LayoutPins;
 import io.kelvin.core.ErrorCode;
+import io.kelvin.protocol.CompactionMethods;
 import io.kelvin.protocol.FeatureLevels;
 import io.kelvin.protocol.LeaderMethods;
 import io.kelvin.protocol.MemoryBudget;
@@ -83,7 +84,7 @@ final class CompactionTest {
       CompactionStatus status = cluster.await(requestCompaction(Long.MAX_VALUE, 30_000));
       assertFalse(status.isFinished());
       assertTrue(status.waitingReason().contains("running queries"), status.waitingReason());
-      assertTrue(status.uncompactedTileCount() >= 90 && status.uncompactedTileCount() < 100);
+      assertTrue(status.uncompactedTileCount() >= 92 && status.uncompactedTileCount() < 100);
 
       cluster.electLeader(1);
     }
@@ -168,11 +169,26 @@ final class CompactionTest {
   }
 
   @Test
-  void continuesWhileAQueryWaitsForMemory() {
+  void failsWhileAnUnrecoverableSegmentHoldsTheSpace() {
+    startCluster(false, 1, 100);
+    long tileId = cluster.getLiveTiles().getFirst().getBlobId();
+    try (LayoutPins.Pin _ = cluster.getLeader().term().getLayoutPins().pinLayout(DATASET)) {
+      cluster.await(requestCompaction(Long.MAX_VALUE, 30_000));
+      cluster.storageNodes.forEach(node -> node.tiles.remove(tileId));
+      loseCopies(listSegmentIds().getFirst(), 2);
+    }
+    assertEquals(ErrorCode.DATA_UNAVAILABLE, compactDataset().error().getCode());
+  }
+
+  @Test
+  void continuesOnTheNodeWithTheLoanWhileAQueryWaitsForMemory() {
     startCluster(false, AMPLE_SPACE_BYTES, 40);
+    FakeNode lender = cluster.computeNodes.getLast();
+    lender.borrowedBytes = 4096;
+    cluster.loop.runFor(1_000);
     Admission admission = cluster.getLeader().admission();
     long capacityBytes = new MemoryBudget(FakeNode.MEMORY_BYTES).getAccumulatorBytes();
-    CompletableFuture<CompactionStatus> status = requestCompaction(Long.MAX_VALUE, 30_000);
+    CompletableFuture<CompactionStatus> status = new CompletableFuture<>();
     for (int step = 0; !status.isDone(); step++) {
       // The first of each pair takes all memory, so that the second waits.
       for (long queryId = 2L * step + 1; queryId <= 2L * step + 2; queryId++) {
@@ -184,9 +200,33 @@ final class CompactionTest {
         var _ = admission.reserveMemory(request, "user", "", 0);
       }
       assertTrue(admission.hasWaitingQueries());
+      status = step == 0 ? requestCompaction(Long.MAX_VALUE, 5_000) : status;
       cluster.loop.runFor(100);
     }
     assertTrue(status.join().isFinished(), status.join().toString());
+    compactor.requests.forEach(
+        request -> assertEquals(lender.getInfo().getIncarnation(), request.getIncarnation()));
+  }
+
+  @Test
+  void pausesForAQueryThatTheLoansLeaveNoRoom() {
+    startCluster(false, AMPLE_SPACE_BYTES, 400);
+    cluster.computeNodes.forEach(node -> node.borrowedBytes = 4096);
+    cluster.await(requestCompaction(Long.MAX_VALUE, 1_000));
+    long capacityBytes = new MemoryBudget(FakeNode.MEMORY_BYTES).getAccumulatorBytes();
+    ReserveMemoryRequest request =
+        ReserveMemoryRequest.newBuilder()
+            .setQueryId(1)
+            .setBytesPerNode(capacityBytes)
+            .setFloorBytesPerNode(capacityBytes)
+            .build();
+    var _ = cluster.getLeader().admission().reserveMemory(request, "user", "", 0);
+    cluster.loop.runFor(10);
+    int requestCount = compactor.requests.size();
+    cluster.loop.runFor(CompactionMethods.LOAN_RETENTION_MILLIS + 500);
+    assertEquals(requestCount, compactor.requests.size());
+    cluster.loop.runFor(1_000);
+    assertTrue(compactor.requests.size() > requestCount);
   }
 
   @Test
@@ -306,6 +346,34 @@ final class CompactionTest {
     CompactionStatus status = compactDataset();
     assertNull(status.error());
     assertEquals(0, status.uncompactedTileCount());
+  }
+
+  @Test
+  void compactsAroundATileThatNoNodeCanHoldUntilALargerNodeJoins() {
+    startCluster(false, AMPLE_SPACE_BYTES, 256);
+    long blobId = cluster.getLiveTiles().get(2).getBlobId();
+    FakeNode largeNode = cluster.computeNodes.getLast();
+    compactor.changeResult =
+        (request, result) ->
+            request.getInputsList().stream().anyMatch(input -> input.getBlobId() == blobId)
+                    && (request.getIncarnation() != largeNode.getInfo().getIncarnation()
+                        || largeNode.getInfo().getMemoryBudgetBytes() == FakeNode.MEMORY_BYTES)
+                ? createFailure(ErrorCode.TOO_LARGE).build()
+                : result;
+    CompactionStatus status = compactDataset();
+    assertEquals(1, status.uncompactedTileCount());
+    assertEquals(ErrorCode.TOO_LARGE, status.error().getCode());
+    assertTrue(status.error().getMessage().contains("tile-2"), status.error().getMessage());
+    int requestCount = compactor.requests.size();
+    assertEquals(ErrorCode.TOO_LARGE, compactDataset().error().getCode());
+    assertEquals(requestCount, compactor.requests.size());
+
+    largeNode.setMemoryBudgetBytes(2 * FakeNode.MEMORY_BYTES);
+    compactor.restartNode(largeNode);
+    cluster.loop.runFor(1_000);
+    assertNull(compactDataset().error());
+    assertEquals(0, getLayout().getUncompactedTileCount());
+    assertOnlyRecordedFilesAreStored();
   }
 
   @Test
@@ -450,7 +518,7 @@ final class CompactionTest {
   }
 
   private List<Long> listSegmentIds() {
-    return cluster.catalog.listSegments(DATASET, 0, 1_000).stream()
+    return cluster.catalog.findSegments(DATASET, 0, _ -> true, 1_000).segments().stream()
         .map(SegmentRecord::getContent)
         .map(content -> content.getBlobId())
         .toList();

@@ -4,7 +4,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.kelvin.core.ErrorCode;
 import io.kelvin.fakes.FakeNetwork;
-import io.kelvin.fakes.KnownBugs;
 import io.kelvin.protocol.BlobMethods;
 import io.kelvin.protocol.DriverMethods;
 import io.kelvin.protocol.proto.HeartbeatRequest;
@@ -220,10 +219,24 @@ class ConnectivityTest {
       relayRead(30_000);
       delayHeartbeats();
     }
-    long termNumberDuringReads = getTermNumber();
-    cluster.loop.runUntil(() -> getTermNumber() == 2, 35_000);
-    KnownBugs.expectFailure(
-        "K496", termNumberDuringReads == 1, "the leader resigned only after the reads ended");
+    assertEquals(2, getTermNumber());
+  }
+
+  /** The chunks of one node fill the link's queue, and the other's connection gets no bandwidth. */
+  @Test
+  void connectionThatStarvesOnASaturatedLinkCausesNoElection() {
+    cluster.computeNodes.getFirst().chunkResponse.complete(ReadChunkResponse.getDefaultInstance());
+    String address = cluster.computeNodes.getLast().getInfo().getAddress();
+    cluster.network.requestDelayMillis =
+        call ->
+            !call.method().isBulk() || !call.from().equals("c0:1")
+                ? 1
+                : call.to().equals(address) ? -1 : 200;
+    for (int index = 0; index < 30; index++) {
+      relayRead(30_000);
+      delayHeartbeats();
+    }
+    assertEquals(1, getTermNumber());
   }
 
   private static boolean exceedsMtu(FakeNetwork.Call call) {

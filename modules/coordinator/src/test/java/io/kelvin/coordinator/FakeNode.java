@@ -27,6 +27,7 @@ import io.kelvin.protocol.proto.ListBlobsResponse;
 import io.kelvin.protocol.proto.ListDamagedBlobsResponse;
 import io.kelvin.protocol.proto.NodeInfo;
 import io.kelvin.protocol.proto.NodeRole;
+import io.kelvin.protocol.proto.PlanUsage;
 import io.kelvin.protocol.proto.PreviewResultResponse;
 import io.kelvin.protocol.proto.ReadChunkResponse;
 import io.kelvin.protocol.proto.ReportProgressRequest;
@@ -86,6 +87,7 @@ final class FakeNode {
   /** Takes precedence over {@link #chunkResponse}. */
   final Map<Long, CompletableFuture<ReadChunkResponse>> chunkResponsesByPlanHash = new HashMap<>();
 
+  long borrowedBytes;
   long evictableDiskBytes;
   long heartbeatDelayMillis;
 
@@ -234,6 +236,7 @@ final class FakeNode {
             .setHasDiskFault(hasDiskFault)
             .setHasCertificateFault(hasCertificateFault)
             .setIsDiskSlow(isDiskSlow)
+            .setPlanUsage(PlanUsage.newBuilder().setBorrowedBytes(borrowedBytes))
             .setIsWarmingUp(isWarmingUp)
             .setIsStorageUnreachable(isStorageUnreachable)
             .setIsStorageLinkSlow(isStorageLinkSlow)

@@ -10,6 +10,8 @@ import io.kelvin.catalog.CatalogState;
 import io.kelvin.cluster.NodeConfig;
 import io.kelvin.coordinator.http.HttpApi;
 import io.kelvin.core.Json;
+import io.kelvin.protocol.CoordinatorMemory;
+import io.kelvin.protocol.CoordinatorMemory.Share;
 import io.kelvin.protocol.DriverMethods;
 import io.kelvin.protocol.FeatureLevels;
 import io.kelvin.protocol.LeaderMethods;
@@ -497,7 +499,8 @@ class HttpApiTest {
     HttpRequest request =
         HttpRequest.of("GET", getPath(query) + "/result.zarr/sst_max/c.0.0", headers, new byte[0]);
     List<HttpResponse> unreadResponses = new ArrayList<>();
-    while ((long) unreadResponses.size() * chunk.size() <= TestCluster.HEAP_BYTES / 8) {
+    while ((long) unreadResponses.size() * chunk.size()
+        <= TestCluster.MEMORY.getBytes(Share.RESPONSES)) {
       unreadResponses.add(cluster.await(handlers.getFirst().handle(request)));
     }
     for (var handler : handlers) {
@@ -756,12 +759,13 @@ class HttpApiTest {
   void largeBodiesAreReadWithinABudgetAndATimeout() {
     List<CompletableFuture<Payload>> reads = new ArrayList<>();
     List<CompletableFuture<HttpResponse>> responses = new ArrayList<>();
-    long heapMebibytes = Runtime.getRuntime().maxMemory() >> 20;
-    for (int index = 0; index < heapMebibytes / 16; index++) {
+    long maxBodyCount =
+        CoordinatorMemory.ofThisProcess().getBytes(Share.REQUEST_BODIES) / (3 << 20);
+    for (int index = 0; index < 2 * maxBodyCount; index++) {
       responses.add(startLargeRequest(handlers.get(1), reads));
     }
     submitQuery();
-    assertEquals(heapMebibytes / 32, reads.size());
+    assertEquals(maxBodyCount, reads.size());
     responses.forEach(response -> assertEquals(503, cluster.await(response).status()));
   }
 

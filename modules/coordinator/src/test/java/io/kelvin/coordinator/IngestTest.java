@@ -8,8 +8,10 @@ import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.coordinator.term.TokenIds;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.protocol.LeaderMethods;
+import io.kelvin.protocol.proto.CheckTicketRequest;
 import io.kelvin.protocol.proto.Command;
 import io.kelvin.protocol.proto.CommitUploadRequest;
+import io.kelvin.protocol.proto.PlaceTileRequest;
 import io.kelvin.protocol.proto.PutUser;
 import io.kelvin.protocol.proto.RemoveUser;
 import io.kelvin.protocol.proto.TileAcknowledgement;
@@ -36,6 +38,24 @@ class IngestTest {
           .setHash(platformHash);
       assertEquals(platformHash, cluster.await(cluster.uploadTile(upload.build())).getVersion());
     }
+  }
+
+  @Test
+  void relayThatOnlyPlacesTilesKeepsItsShareOfTheUploads() {
+    TestCluster cluster = new TestCluster(2, 0);
+    PlaceTileRequest placement =
+        PlaceTileRequest.newBuilder()
+            .setUpload(cluster.createUpload("a", "00"))
+            .setLength(1_000)
+            .setRelayId("first")
+            .build();
+    cluster.await(cluster.callLeader(LeaderMethods.PLACE_TILE, placement));
+    CheckTicketRequest check = CheckTicketRequest.newBuilder().setUploadRelayId("second").build();
+    assertEquals(
+        512,
+        cluster
+            .await(cluster.callLeader(LeaderMethods.CHECK_TICKET, check))
+            .getMaxRunningUploadCount());
   }
 
   @Test

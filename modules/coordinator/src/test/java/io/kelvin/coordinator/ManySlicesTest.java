@@ -1,10 +1,12 @@
 package io.kelvin.coordinator;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.sun.management.ThreadMXBean;
-import io.kelvin.fakes.KnownBugs;
+import io.kelvin.coordinator.query.SliceRecovery;
+import io.kelvin.core.ErrorCode;
 import io.kelvin.protocol.BlobMessages;
 import io.kelvin.protocol.LeaderMethods;
 import io.kelvin.protocol.proto.ListFinishedSlicesRequest;
@@ -95,8 +97,44 @@ class ManySlicesTest {
         createLossReport().toBuilder()
             .setBlob(BlobMessages.createPackId(query.shape.getPlanHash(), 1))
             .build();
-    KnownBugs.expectFailure(
-        "K514", measureBytesPerPoll(report, 1) >= SLICE_COUNT, "the report scans the plan");
+    long bytesPerPoll = measureBytesPerPoll(report, 1);
+    assertTrue(bytesPerPoll < SLICE_COUNT, bytesPerPoll + " bytes allocated by the report");
+    assertTrue(
+        cluster
+            .getLeader()
+            .queries()
+            .getRecovery()
+            .isSliceLost(query.id, query.shape.getPlanHash(), 1));
+  }
+
+  @Test
+  void reportsOfOneUnreachableNodeScanThePlanOnce() {
+    slices[0] = query.writeSlice(0, owner);
+    slices[1] = slices[0].toBuilder().setSlice(1).build();
+    cluster.await(query.finish(1, slices));
+    RecoverSliceRequest report =
+        createLossReport().toBuilder()
+            .clearLackingAddresses()
+            .addUnreachableAddresses(owner.getInfo().getAddress())
+            .build();
+    cluster.await(cluster.callLeader(LeaderMethods.RECOVER_SLICE, report));
+    SliceRecovery recovery = cluster.getLeader().queries().getRecovery();
+    assertTrue(recovery.isSliceLost(query.id, query.shape.getPlanHash(), 1));
+    assertFalse(recovery.isSliceLost(query.id, query.shape.getPlanHash(), 2));
+    long bytesPerPoll = measureBytesPerPoll(report, 1);
+    assertTrue(bytesPerPoll < SLICE_COUNT, bytesPerPoll + " bytes allocated by the report");
+  }
+
+  @Test
+  void pollIsHeldWhileNoRecomputationCanStart() {
+    slices[0] = query.writeSlice(0, owner);
+    cluster.await(query.finish(1, slices));
+    cluster.await(cluster.callLeader(LeaderMethods.RECOVER_SLICE, createLossReport()));
+    cluster.await(query.fail(ErrorCode.INSUFFICIENT_NODES));
+    var poll = cluster.callLeader(LeaderMethods.RECOVER_SLICE, createLossReport());
+    cluster.loop.runFor(500);
+    assertFalse(poll.isDone());
+    assertTrue(cluster.await(poll).hasLostResult());
   }
 
   private long measureBytesPerPoll(RecoverSliceRequest report, int pollCount) {

@@ -13,6 +13,7 @@ import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.core.Query;
 import io.kelvin.core.QueryParser;
+import io.kelvin.protocol.CoordinatorMemory.Share;
 import io.kelvin.protocol.QuerySpecs;
 import io.kelvin.protocol.proto.QueryPhase;
 import io.kelvin.protocol.proto.QueryRecord;
@@ -44,7 +45,7 @@ class QueryRecordLimitTest {
   void endedQueriesLoseTheirTextAndKeepTheirKeyAndOutcome() {
     List<Long> ids =
         IntStream.range(0, 30).mapToObj(index -> cancelQuery(MASKED_QUERY, "k" + index)).toList();
-    assertTrue(countRecordBytes() < TestCluster.HEAP_BYTES / 8);
+    assertTrue(countRecordBytes() < TestCluster.MEMORY.getBytes(Share.QUERY_HISTORY));
     QueryRecord first = submitQuery(MASKED_QUERY, "ada", "k0");
     assertEquals(ids.getFirst(), first.getSpec().getQueryId());
     assertEquals(QueryPhase.QUERY_PHASE_CANCELLED, first.getPhase());
@@ -58,9 +59,9 @@ class QueryRecordLimitTest {
   void oldestEndedQueriesAreForgottenAndActiveOnesAreNot() {
     long activeId = submitQuery(SMALL_QUERY, "ada", "active").getSpec().getQueryId();
     List<Long> ids =
-        IntStream.range(0, 2_500).mapToObj(index -> cancelQuery(SMALL_QUERY, "k" + index)).toList();
+        IntStream.range(0, 1_250).mapToObj(index -> cancelQuery(SMALL_QUERY, "k" + index)).toList();
     assertTrue(cluster.catalog.findQuery(ids.getFirst()).isEmpty());
-    assertTrue(cluster.catalog.findQuery(ids.get(1_500)).isPresent());
+    assertTrue(cluster.catalog.findQuery(ids.get(750)).isPresent());
     assertEquals(
         SMALL_QUERY.json(),
         cluster.catalog.findQuery(activeId).orElseThrow().getSpec().getQueryJson());
@@ -73,7 +74,7 @@ class QueryRecordLimitTest {
             KelvinException.class,
             () -> IntStream.range(0, 15).forEach(i -> submitQuery(MASKED_QUERY, "ada", "k" + i)));
     assertEquals(ErrorCode.REFUSED, error.getCode());
-    assertTrue(error.getMessage().contains("a quarter of the leader's heap"), error.getMessage());
+    assertTrue(error.getMessage().contains("of the leader's heap"), error.getMessage());
     long firstId = cluster.catalog.getQueries().getFirst().getSpec().getQueryId();
     cluster.await(cluster.getLeader().queries().cancelQuery(firstId));
     submitQuery(MASKED_QUERY, "ada", "again");
@@ -85,13 +86,13 @@ class QueryRecordLimitTest {
         """
         {"dataset": "%s", "bbox": [0, 0, 8, 8], "grid": {"width": %d, "height": 1},
          "aggregates": {"count": {"op": "count"}}}""";
-    long maxWidth = TestCluster.HEAP_BYTES / 32 / Long.BYTES - 1;
+    long maxWidth = TestCluster.MEMORY.getBytes(Share.COORDINATES) / 10 / Long.BYTES - 1;
     submitQuery(parseQuery(template.formatted(SMALL_QUERY.dataset(), maxWidth)), "ada", "at");
     Query above = parseQuery(template.formatted(SMALL_QUERY.dataset(), maxWidth + 1));
     KelvinException error =
         assertThrows(KelvinException.class, () -> submitQuery(above, "ada", "above"));
     assertEquals(ErrorCode.REFUSED, error.getCode());
-    assertTrue(error.getMessage().contains("1/32 of the leader's heap"), error.getMessage());
+    assertTrue(error.getMessage().contains("of the leader's heap"), error.getMessage());
   }
 
   @Test

@@ -37,6 +37,7 @@ class RandomFaultTest {
       injectFault(cluster);
       IntStream.range(0, 3).forEach(index -> cluster.uploadNewTile());
       cluster.loop.runFor(cluster.random.nextLong(8_000));
+      cluster.assertCurrentCensus();
       for (TileRecord tile : cluster.getLiveTiles()) {
         assertTrue(countCopies(cluster, tile.getBlobId()) > 0, tile.getTileId() + " is lost");
         for (FakeNode replica : cluster.getReplicas(tile)) {

@@ -180,6 +180,20 @@ class SegmentAdoptionTest {
     assertTrue(cluster.catalog.findSegment(west).isEmpty());
   }
 
+  /** Otherwise the leader would hold and search for every tile while the storage nodes are down. */
+  @Test
+  void lostTilesAreNotSearchedForWithoutAFileThatCouldHaveThem() throws IOException {
+    long west = writeSegment(tiles, 0, 1);
+    long east = writeSegment(tiles, 2, 3);
+    swapFiles(getTileIds(), west, east);
+    byte[] backup = captureCatalog();
+    cluster.storageNodes.forEach(node -> node.tiles.remove(east));
+    areReadsFailing = true;
+    restoreBackup(backup);
+    enableCollection(0);
+    assertEquals(Set.of(west), cluster.getStoredBlobIds());
+  }
+
   private static byte[] encodeTile() {
     Shape shape = Shape.ofRows(SIDE, SIDE);
     double[] axis = IntStream.range(0, SIDE).mapToDouble(index -> 0.01 * index).toArray();

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.kelvin.coordinator.query.QueryStatus;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
+import io.kelvin.protocol.CoordinatorMemory.Share;
 import io.kelvin.protocol.proto.SliceResult;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -15,7 +16,8 @@ import org.junit.jupiter.api.Test;
 
 /** The heap for the slices of queries that have already been accepted. */
 class SliceBudgetTest {
-  private static final int MAX_SLICE_COUNT = (int) (TestCluster.HEAP_BYTES / 4 / 300);
+  private static final int MAX_SLICE_COUNT =
+      (int) (TestCluster.MEMORY.getBytes(Share.SLICES) / 300);
   private static final int LARGE_SLICE_COUNT = MAX_SLICE_COUNT * 2 / 3;
 
   private final TestCluster cluster = new TestCluster(2, 1);

@@ -7,7 +7,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.protocol.BlobMessages;
 import io.kelvin.protocol.LeaderMethods;
-import io.kelvin.protocol.proto.FinishQueryRequest;
 import io.kelvin.protocol.proto.PackReplacement;
 import io.kelvin.protocol.proto.RecoverSliceRequest;
 import io.kelvin.protocol.proto.RecoverSliceResponse;
@@ -136,14 +135,7 @@ class SliceRecoveryTest {
       node.start();
     }
     cluster.loop.runFor(1_500);
-    cluster.await(
-        cluster.callLeader(
-            LeaderMethods.FINISH_QUERY,
-            FinishQueryRequest.newBuilder()
-                .setQueryId(query.id)
-                .setEpoch(query.getRecord().getEpoch())
-                .setErrorCode(ErrorCode.DATA_UNAVAILABLE.getWireName())
-                .build()));
+    cluster.await(query.fail(ErrorCode.DATA_UNAVAILABLE));
     cluster.awaitFailure(
         ErrorCode.DATA_UNAVAILABLE, cluster.callLeader(LeaderMethods.RECOVER_SLICE, firstPoll));
 

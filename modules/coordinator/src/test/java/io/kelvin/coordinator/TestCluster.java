@@ -12,6 +12,9 @@ import io.kelvin.coordinator.backup.BackupOptions;
 import io.kelvin.coordinator.leader.Coordinator;
 import io.kelvin.coordinator.leader.LeaderServices;
 import io.kelvin.coordinator.membership.Node;
+import io.kelvin.coordinator.placement.ReplicaHealth;
+import io.kelvin.coordinator.replication.ReplicaCensus;
+import io.kelvin.coordinator.replication.ReplicaSets;
 import io.kelvin.coordinator.term.AbsenceTimeouts;
 import io.kelvin.coordinator.term.CompactionOptions;
 import io.kelvin.coordinator.term.LeaderOptions;
@@ -22,6 +25,7 @@ import io.kelvin.core.KelvinException;
 import io.kelvin.fakes.FakeLoop;
 import io.kelvin.fakes.FakeNetwork;
 import io.kelvin.fakes.FakeRaftGroup;
+import io.kelvin.protocol.CoordinatorMemory;
 import io.kelvin.protocol.FeatureLevels;
 import io.kelvin.protocol.LeaderMethods;
 import io.kelvin.protocol.PackedBox;
@@ -63,7 +67,8 @@ final class TestCluster {
   static final long RETENTION_MILLIS = 120_000;
   static final long UPLOAD_TIMEOUT_MILLIS = 30_000;
   static final long REPAIR_GRACE_MILLIS = 5_000;
-  static final long HEAP_BYTES = 16 << 20;
+  static final long HEAP_BYTES = 32 << 20;
+  static final CoordinatorMemory MEMORY = new CoordinatorMemory(HEAP_BYTES);
   static final int DEFAULT_FEATURE_LEVEL = 2;
   static final int MAX_QUEUE_LENGTH = 20;
   static final String QUERY_JSON =
@@ -266,6 +271,7 @@ final class TestCluster {
   }
 
   long countUnderReplicatedTiles() {
+    assertCurrentCensus();
     return getLeader().replication().getReplicaSets().takeCensus().getUnderReplicatedCount();
   }
 
@@ -386,8 +392,25 @@ final class TestCluster {
         .toList();
   }
 
+  /** Checks the leader's incremental census against one of all replica sets. */
+  void assertCurrentCensus() {
+    ReplicaSets sets = getLeader().replication().getReplicaSets();
+    assertEquals(listCounts(sets.takeFullCensus()), listCounts(sets.takeCensus()));
+  }
+
+  private static List<Long> listCounts(ReplicaCensus census) {
+    return Stream.concat(
+            Stream.of(ReplicaHealth.values()).map(census::getTileCount),
+            Stream.of(
+                census.getUnderReplicatedCount(),
+                census.getUnavailableCount(),
+                census.getMisplacedCount()))
+        .toList();
+  }
+
   /** Checks that each tile is recorded on exactly the running nodes that have it, and how often. */
   void assertReplication(int expectedCount) {
+    assertCurrentCensus();
     assertEquals(List.of(), unsafeDeletions);
     for (TileRecord tile : getLiveTiles()) {
       List<String> holders =

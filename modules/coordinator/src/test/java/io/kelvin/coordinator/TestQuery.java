@@ -2,6 +2,7 @@ package io.kelvin.coordinator;
 
 import com.google.protobuf.ByteString;
 import io.kelvin.coordinator.query.QueryStatus;
+import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Query;
 import io.kelvin.core.QueryParser;
 import io.kelvin.protocol.LeaderMethods;
@@ -135,6 +136,17 @@ final class TestQuery {
             .setStrategy("hybrid")
             .setStatsJson("{\"bytes_read\": 7}")
             .addAllSlices(List.of(slices))
+            .build());
+  }
+
+  /** Ends the present epoch with an error. */
+  CompletableFuture<Empty> fail(ErrorCode code) {
+    return cluster.callLeader(
+        LeaderMethods.FINISH_QUERY,
+        FinishQueryRequest.newBuilder()
+            .setQueryId(id)
+            .setEpoch(getRecord().getEpoch())
+            .setErrorCode(code.getWireName())
             .build());
   }
 }

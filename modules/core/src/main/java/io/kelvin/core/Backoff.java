@@ -8,7 +8,12 @@ public record Backoff(long initialMillis, long maxMillis) {
 
   /** Returns the delay after {@code failureCount} consecutive failures, from 1. */
   public long getDelayMillis(int failureCount, RandomGenerator random) {
-    long millis = Math.min(maxMillis, initialMillis << Math.min(failureCount - 1, MAX_SHIFT));
+    long millis = getDelayMillis(failureCount);
     return millis - random.nextLong(millis / 4 + 1);
+  }
+
+  /** Omits the jitter, for a timeout, a documented period, or a schedule of the leader alone. */
+  public long getDelayMillis(int failureCount) {
+    return Math.min(maxMillis, initialMillis << Math.min(failureCount - 1, MAX_SHIFT));
   }
 }

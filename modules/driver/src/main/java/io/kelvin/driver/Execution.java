@@ -194,7 +194,7 @@ final class Execution implements SessionManager.Listener {
   public void onJoined(Participant participant, OpenQueryResponse response) {
     stats.endQueueing();
     dispatcher.addParticipant(participant, response);
-    slowNodes.recordSlowdown(participant, response.getSlowdown());
+    slowNodes.recordSlowdown(participant, response.getSlowdown(), response.getHasSlowdownExpired());
     coverageTable.adoptPartials(participant, response);
     if (sessions.hasInitialSessions()) {
       listener.onReplacementJoined(participant.node.getNodeId());
@@ -340,7 +340,7 @@ final class Execution implements SessionManager.Listener {
   }
 
   private List<Participant> listFastParticipants() {
-    return sessions.getParticipants().stream().filter(node -> !node.isSlow()).toList();
+    return sessions.getParticipants().stream().filter(node -> !node.avoidsSlices).toList();
   }
 
   private void resumeOpenSlices() {

@@ -38,6 +38,9 @@ final class Participant {
   /** Its time per task as a multiple of the others', or 0. Changed only by {@link SlowNodes}. */
   double slowdown;
 
+  /** It is slow, or was when last measured. Changed only by {@link SlowNodes}. */
+  boolean avoidsSlices;
+
   Participant(NodeInfo node, int group, ExecutorChannel channel, long denseBytes) {
     this.node = node;
     this.group = group;

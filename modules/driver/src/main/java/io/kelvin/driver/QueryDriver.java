@@ -393,7 +393,8 @@ final class QueryDriver implements Execution.Listener {
         && stats.preemptionCount == 0
         && !request.hasShape()) {
       finish.setObservation(
-          planner.createObservation(stats.getActualSeconds(), stats.queriesPerNode.getAverage()));
+          planner.createObservation(
+              stats.getActualSeconds(), stats.queriesPerNode.getAverage(), members.getAll()));
     }
     if (error != null) {
       finish.setErrorCode(error.getCode().getWireName()).setErrorMessage(error.getMessage());

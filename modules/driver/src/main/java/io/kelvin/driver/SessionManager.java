@@ -1,5 +1,6 @@
 package io.kelvin.driver;
 
+import io.kelvin.core.Backoff;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.core.Strategy;
@@ -40,7 +41,7 @@ final class SessionManager {
   private static final long RETRY_DELAY_MILLIS = 100;
   private static final long REFUSAL_RETRY_MILLIS = 25;
   private static final int MAX_REFUSAL_RETRIES = 12;
-  private static final long EXCLUSION_MILLIS = 2_000;
+  private static final Backoff EXCLUSION_BACKOFF = new Backoff(2_000, 64_000);
   private static final long SLOW_NODE_EXCLUSION_MILLIS = 60_000;
   private static final int POLL_MILLIS = 300;
   private static final int POLL_MILLIS_PER_MEMBER = 2;
@@ -548,7 +549,7 @@ final class SessionManager {
     History history = getHistory(node);
     history.isSuspected = isSuspected;
     history.excludedUntilMillis =
-        scope.getMillis() + (EXCLUSION_MILLIS << Math.min(history.evictionCount, MAX_DOUBLINGS));
+        scope.getMillis() + EXCLUSION_BACKOFF.getDelayMillis(history.evictionCount + 1);
     history.evictionCount += isSuspected ? 1 : 0;
   }
 

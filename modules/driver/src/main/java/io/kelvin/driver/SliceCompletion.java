@@ -241,10 +241,10 @@ final class SliceCompletion {
                         partial -> Math.min(0, maxOwnedCount - partial.holder.ownedSliceCount))
                     .thenComparingDouble(partial -> partial.readingCount))
             .holder;
-    if (holder.isSlow() && slice.finishFailureCount == 0) {
+    if (holder.avoidsSlices && slice.finishFailureCount == 0) {
       return Collections.min(
           participants,
-          Comparator.comparing(Participant::isSlow)
+          Comparator.comparing((Participant node) -> node.avoidsSlices)
               .thenComparing(node -> !node.partials.containsKey(slice))
               .thenComparingInt(node -> node.ownedSliceCount));
     }

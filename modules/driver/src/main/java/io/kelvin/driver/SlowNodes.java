@@ -7,10 +7,12 @@ import io.kelvin.protocol.proto.Member;
 import io.kelvin.protocol.proto.ScanComparison;
 import io.kelvin.protocol.proto.SyncResponse;
 import io.kelvin.protocol.proto.WorkStats;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
 
 /**
  * Marks the participants that are far slower than the others. Such a node gets tasks only while
@@ -46,6 +48,7 @@ final class SlowNodes {
     long longScanNanos;
     long longScanReadingCount;
     double reportedSlowdown;
+    boolean hasSlowdownExpired;
 
     /** The time for which the query has waited for slow nodes only, while this one was slow. */
     long blockingMillis;
@@ -90,13 +93,14 @@ final class SlowNodes {
     }
   }
 
-  /** Takes the {@code slowdown} field of the participant's latest response. */
-  void recordSlowdown(Participant participant, double slowdown) {
+  /** Takes these fields of the participant's latest response. */
+  void recordSlowdown(Participant participant, double slowdown, boolean hasSlowdownExpired) {
     getLoad(participant).reportedSlowdown = slowdown;
+    getLoad(participant).hasSlowdownExpired = hasSlowdownExpired;
   }
 
   void recordLoad(Participant participant, SyncResponse response) {
-    recordSlowdown(participant, response.getSlowdown());
+    recordSlowdown(participant, response.getSlowdown(), response.getHasSlowdownExpired());
     Load load = getLoad(participant);
     long nanos = response.getLongScanNanos() - load.longScanNanos;
     if (nanos >= MIN_LONG_SCAN_NANOS && medianNanosPerReading > 0) {
@@ -120,13 +124,19 @@ final class SlowNodes {
   }
 
   /**
-   * Sets {@link Participant#slowdown}. At least half of the participants are left to do the work.
+   * Sets {@link Participant#slowdown} and {@link Participant#avoidsSlices}. At least half of the
+   * participants are left to do the work. Only tasks are measured, so a node whose slowdown has
+   * expired gets tasks before it gets slices.
    */
   void updateSlowdowns() {
     List<Participant> participants = sessions.getParticipants();
     long fastCount =
         participants.stream()
             .filter(node -> findSlowdown(node) == 0 && node.unreadableTasks.isEmpty())
+            .count();
+    long measuredFastCount =
+        participants.stream()
+            .filter(node -> findSlowdown(node) == 0 && !getLoad(node).hasSlowdownExpired)
             .count();
     for (Participant participant : participants) {
       double slowdown =
@@ -137,6 +147,11 @@ final class SlowNodes {
                 .formatted(participant.node.getNodeId(), Math.round(slowdown)));
       }
       participant.slowdown = slowdown;
+      participant.avoidsSlices =
+          slowdown > 0
+              || (isEnabled
+                  && 2 * measuredFastCount >= participants.size()
+                  && getLoad(participant).hasSlowdownExpired);
     }
   }
 
@@ -201,8 +216,16 @@ final class SlowNodes {
         && participants.stream().anyMatch(node -> !node.attempts.isEmpty())
         && participants.stream()
             .filter(node -> !node.isSlow())
-            .flatMap(node -> node.attempts.values().stream())
-            .allMatch(SlowNodes::needsSlowNode);
+            .allMatch(SlowNodes::isWaitingForSlowNodes);
+  }
+
+  /** A node finishes slices in order, so the later ones wait behind the first. */
+  private static boolean isWaitingForSlowNodes(Participant node) {
+    Collection<Attempt> attempts = node.attempts.values();
+    return Stream.concat(
+            attempts.stream().filter(Attempt.OfTask.class::isInstance),
+            attempts.stream().filter(Attempt.OfSlice.class::isInstance).limit(1))
+        .allMatch(SlowNodes::needsSlowNode);
   }
 
   private static boolean needsSlowNode(Attempt attempt) {

@@ -76,6 +76,7 @@ final class DriverChannel {
         session.partials.beginSession(session.getId()).toBuilder()
             .setScanKey(scanKey)
             .setSlowdown(getSlowdown())
+            .setHasSlowdownExpired(hasSlowdownExpired())
             .setOtherQueryCount(otherQueryCount.getAsInt())
             .build();
   }
@@ -227,6 +228,10 @@ final class DriverChannel {
     }
   }
 
+  private boolean hasSlowdownExpired() {
+    return session.resources.slowdownMeter().hasSlowdownExpired(loop.getMillis());
+  }
+
   private float getSlowdown() {
     return session.resources.slowdownMeter().getSlowdown(loop.getMillis());
   }
@@ -241,6 +246,7 @@ final class DriverChannel {
         .setOtherQueryCount(otherQueryCount.getAsInt())
         .setIsWaitingForDisks(session.resources.chunkSource().getDiskLoad().isWaiting())
         .setSlowdown(getSlowdown())
+        .setHasSlowdownExpired(hasSlowdownExpired())
         .setWaitingTaskCount(countBacklog())
         .setRecallableTaskCount((int) streamRecallableTasks().count())
         .setLongScanNanos(session.longScanNanos.sum())

@@ -69,10 +69,14 @@ public final class QueryExecutor {
             new MemoryBudget(context.node().getMemoryBudgetBytes()).getAccumulatorBytes(),
             context.spillDirectory(),
             resources.workers()::recordStep);
+    accumulatorPool.watchUnusedBytes(resources.chunkSource().getPrefetchBuffer()::setCapacityBytes);
     contributions = new Contributions(resources);
     scheduler =
         new TaskScheduler<>(
-            ExecutorResources.getTaskSlotCount(context), resources.userShares(), ScanJob::new);
+            ExecutorResources.getTaskSlotCount(context),
+            resources::getReadWindowBytes,
+            resources.userShares(),
+            ScanJob::new);
     registerMethods();
   }
 

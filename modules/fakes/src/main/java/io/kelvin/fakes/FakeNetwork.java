@@ -82,7 +82,7 @@ public final class FakeNetwork {
     private final EventLoop loop;
     private final PayloadTracker payloads = new PayloadTracker(clock);
     private final Map<Integer, Handler<?, ?>> handlers = new HashMap<>();
-    private final Map<Integer, Long> responseCountsByMethodId = new HashMap<>();
+    private final Map<Map.Entry<String, Integer>, Long> responseCounts = new HashMap<>();
     private final Set<Exchange<?, ?>> inboundExchanges = new LinkedHashSet<>();
 
     private Endpoint(String address, EventLoop loop) {
@@ -108,8 +108,8 @@ public final class FakeNetwork {
     }
 
     @Override
-    public long getBulkReadCount(Method<?, ?> method) {
-      return responseCountsByMethodId.getOrDefault(method.id(), 0L);
+    public long getBulkReadCount(String peerAddress, Method<?, ?> method) {
+      return responseCounts.getOrDefault(Map.entry(peerAddress, method.id()), 0L);
     }
 
     @Override
@@ -206,7 +206,7 @@ public final class FakeNetwork {
     }
 
     private void succeed(R message, byte[] bytes) {
-      caller.responseCountsByMethodId.merge(call.method().id(), 1L, Long::sum);
+      caller.responseCounts.merge(Map.entry(call.to(), call.method().id()), 1L, Long::sum);
       if (!result.isDone()) {
         timer.cancel();
         observers.forEach(observer -> observer.onResponse(call, message));

@@ -76,7 +76,7 @@ public final class ClusterProfile {
     cachedByteFraction = getMedian(compute, NodeSpeed::getCachedByteFraction, 0);
     sharedByteFraction =
         Math.min(1 - cachedByteFraction, getMedian(compute, NodeSpeed::getSharedByteFraction, 0));
-    secondsPerDiskRead = getMedian(compute, NodeSpeed::getSecondsPerDiskRead, 0);
+    secondsPerDiskRead = findSecondsPerDiskRead(members);
     computeNodeCount = compute.size();
     storageNodeCount = Math.max(1, filterAvailable(members, NodeRole.NODE_ROLE_STORAGE).size());
     long coreCount = 0;
@@ -111,6 +111,11 @@ public final class ClusterProfile {
         .mapToLong(member -> member.getInfo().getMemoryBudgetBytes())
         .max()
         .orElse(0);
+  }
+
+  static double findSecondsPerDiskRead(List<Member> members) {
+    return getMedian(
+        filterAvailable(members, NodeRole.NODE_ROLE_COMPUTE), NodeSpeed::getSecondsPerDiskRead, 0);
   }
 
   double getCoreCount() {

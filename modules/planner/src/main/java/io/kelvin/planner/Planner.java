@@ -4,6 +4,7 @@ import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.core.Strategy;
 import io.kelvin.protocol.MemoryBudget;
+import io.kelvin.protocol.proto.Member;
 import io.kelvin.protocol.proto.PlanShape;
 import io.kelvin.protocol.proto.QueryObservation;
 import java.util.Arrays;
@@ -210,8 +211,10 @@ public final class Planner {
    * plan.
    *
    * @param meanQueriesPerNode the cluster's load during the run, this query included
+   * @param members as of the run's end. A disk that was nearly idle at its start can seem fast
    */
-  public QueryObservation createObservation(double seconds, double meanQueriesPerNode) {
+  public QueryObservation createObservation(
+      double seconds, double meanQueriesPerNode, List<Member> members) {
     if (!cluster.isMeasured
         || cluster.secondsPerDiskRead == 0
         || base != null
@@ -223,6 +226,10 @@ public final class Planner {
     double ownLoad = (double) best.chosen.plan().nodeCount() / cluster.computeNodeCount;
     double[] amounts = workload.amounts().clone();
     amounts[CostTerm.LOAD.getIndex()] = Math.max(cluster.load, meanQueriesPerNode - ownLoad);
+    double diskFactor =
+        Math.max(1, ClusterProfile.findSecondsPerDiskRead(members) / cluster.secondsPerDiskRead);
+    amounts[CostTerm.BUSIEST_DISK_SECOND.getIndex()] *= diskFactor;
+    amounts[CostTerm.QUEUED_DISK_READ.getIndex()] *= diskFactor;
     return QueryObservation.newBuilder()
         .addAllAmounts(Arrays.stream(amounts).boxed().toList())
         .addAllInitialRates(Arrays.stream(cluster.initialRates).boxed().toList())

@@ -70,19 +70,20 @@ class CalibratorTest {
     Planner planner = planQuery(createGlobalSpec(0.5, ""), sections, CLUSTER);
     double idleSeconds = planner.getPlan().prediction().seconds();
     for (int index = 0; index < 12; index++) {
-      calibrator.addObservation(planner.createObservation(7 * idleSeconds, 10), 0);
+      calibrator.addObservation(planner.createObservation(7 * idleSeconds, 10, List.of()), 0);
       calibrator.fitRates();
     }
 
     double[] rates = Calibrator.toArray(calibrator.getRates());
-    assertEquals(1, predictSeconds(planner.createObservation(1, 0), rates) / idleSeconds, 0.2);
+    assertEquals(
+        1, predictSeconds(planner.createObservation(1, 0, List.of()), rates) / idleSeconds, 0.2);
   }
 
   @Test
   void learnsNothingFromAPlanThatKnewNoDisk() {
     assertEquals(
         QueryObservation.getDefaultInstance(),
-        planTiles(64, createDiskCluster(0)).createObservation(3, 12));
+        planTiles(64, createDiskCluster(0)).createObservation(3, 12, List.of()));
   }
 
   @Test
@@ -92,15 +93,29 @@ class CalibratorTest {
     Planner small = planTiles(16, cluster);
     for (int index = 0; index < 12; index++) {
       double seconds = small.getPlan().prediction().seconds() + queueSeconds;
-      calibrator.addObservation(small.createObservation(seconds, 12), 0);
+      calibrator.addObservation(small.createObservation(seconds, 12, List.of()), 0);
       calibrator.fitRates();
     }
 
     double[] rates = Calibrator.toArray(calibrator.getRates());
     Planner large = planTiles(4096, cluster);
     double idleSeconds = large.getPlan().prediction().seconds();
-    assertEquals(1, predictSeconds(large.createObservation(1, 0), rates) / idleSeconds, 0.2);
-    assertEquals(queueSeconds, predictSeconds(small.createObservation(1, 12), rates), 0.5);
+    assertEquals(
+        1, predictSeconds(large.createObservation(1, 0, List.of()), rates) / idleSeconds, 0.2);
+    assertEquals(
+        queueSeconds, predictSeconds(small.createObservation(1, 12, List.of()), rates), 0.5);
+  }
+
+  @Test
+  void learnsWithTheDisksSpeedAtTheEndOfARun() {
+    Planner early = planTiles(16, createDiskCluster(0.0001));
+    ClusterProfile cluster = createDiskCluster(0.008);
+    for (int index = 0; index < 12; index++) {
+      calibrator.addObservation(early.createObservation(3, 12, cluster.computeNodes), 0);
+      calibrator.fitRates();
+    }
+    QueryObservation later = planTiles(16, cluster).createObservation(1, 12, List.of());
+    assertEquals(3, predictSeconds(later, Calibrator.toArray(calibrator.getRates())), 0.5);
   }
 
   private static Planner planTiles(int sectionCount, ClusterProfile cluster) {
@@ -133,7 +148,8 @@ class CalibratorTest {
   private QueryObservation drawObservation() {
     double resolution = List.of(2.0, 0.5, 0.1, 0.04).get(random.nextInt(4));
     SectionTable sections = createSections(1 << random.nextInt(4, 14), drawUniformBoxes());
-    return planQuery(createGlobalSpec(resolution, ""), sections, CLUSTER).createObservation(1, 0);
+    return planQuery(createGlobalSpec(resolution, ""), sections, CLUSTER)
+        .createObservation(1, 0, List.of());
   }
 
   private static double predictSeconds(QueryObservation observation, double[] rates) {

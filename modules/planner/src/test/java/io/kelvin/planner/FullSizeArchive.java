@@ -6,6 +6,7 @@ import io.kelvin.protocol.proto.ClusterState;
 import io.kelvin.protocol.proto.Member;
 import io.kelvin.protocol.proto.NodeInfo;
 import io.kelvin.protocol.proto.NodeRole;
+import io.kelvin.protocol.proto.NodeSpeed;
 import io.kelvin.protocol.proto.QuerySpec;
 import io.kelvin.protocol.proto.TilePage;
 import io.kelvin.protocol.proto.VariableInfo;
@@ -28,6 +29,12 @@ final class FullSizeArchive {
   private static final double TILE_DEGREES = 20;
   private static final int PAGE_TILE_COUNT = 2048;
 
+  /** The default cut of 32 days of a 20-year archive, which has about 40,000 segments. */
+  private static final double SEGMENT_DEGREES = 5;
+
+  /** Square files, whose sections lie in a grid of {@code boxesPerSide} boxes on each side. */
+  private record Files(int count, double degrees, int boxesPerSide, int storageNodeCount) {}
+
   private FullSizeArchive() {}
 
   /** Plans a global mean over tiles at random positions, with 4 x 4 sections in 2 units each. */
@@ -41,6 +48,24 @@ final class FullSizeArchive {
 
   static Planner planMean(
       int tileCount, int gridWidth, ClusterProfile cluster, int minWindowPageCount) {
+    return planMean(
+        new Files(tileCount, TILE_DEGREES, 4, STORAGE_NODE_COUNT),
+        gridWidth,
+        cluster,
+        minWindowPageCount);
+  }
+
+  /** Plans that mean over segments, each of whose sections covers the segment's whole region. */
+  static Planner planSegmentMean(int segmentCount, int gridWidth, ClusterProfile cluster) {
+    return planMean(
+        new Files(segmentCount, SEGMENT_DEGREES, 1, cluster.storageNodeCount),
+        gridWidth,
+        cluster,
+        1);
+  }
+
+  private static Planner planMean(
+      Files files, int gridWidth, ClusterProfile cluster, int minWindowPageCount) {
     QuerySpec.Builder spec =
         QuerySpec.newBuilder()
             .setDatasetReadingCount(ARCHIVE_READING_COUNT)
@@ -54,16 +79,16 @@ final class FullSizeArchive {
         .addVariables(createVariable("lon", 1.4))
         .addVariables(createVariable("sst", 1.2));
     QueryModel model = QueryModel.create(spec.build());
-    int pageCount = Math.ceilDiv(tileCount, PAGE_TILE_COUNT);
+    int pageCount = Math.ceilDiv(files.count(), PAGE_TILE_COUNT);
     SplittableRandom random = new SplittableRandom(1);
-    List<TilePage> pages = new ArrayList<>(List.of(createPage(tileCount, pageCount, random)));
+    List<TilePage> pages = new ArrayList<>(List.of(createPage(files, pageCount, random)));
     int windowPageCount =
         Math.max(
             minWindowPageCount,
             WindowSize.choosePageCount(
                 model, new SectionTable(pages), cluster, PlanningControl.UNLIMITED));
     while (pages.size() < Math.min(pageCount, windowPageCount)) {
-      pages.add(createPage(tileCount, pageCount, random));
+      pages.add(createPage(files, pageCount, random));
     }
     return new Planner(
         model, new SectionTable(pages), cluster, null, null, PlanningControl.UNLIMITED);
@@ -80,21 +105,21 @@ final class FullSizeArchive {
         .build();
   }
 
-  private static TilePage createPage(int tileCount, int pageCount, SplittableRandom random) {
+  private static TilePage createPage(Files files, int pageCount, SplittableRandom random) {
     TilePage.Builder page = TilePage.newBuilder().setPageCount(pageCount);
-    for (int tile = 0; tile < tileCount / pageCount; tile++) {
+    for (int tile = 0; tile < files.count() / pageCount; tile++) {
       double west = random.nextDouble(-180, 180);
-      double south = random.nextDouble(-90, 90 - TILE_DEGREES);
+      double south = random.nextDouble(-90, 90 - files.degrees());
       page.addBlobIds(random.nextLong())
           .addIndexLengths(100_000)
           .addReplicaCounts(2)
-          .addReplicaNodeNumbers(tile % STORAGE_NODE_COUNT)
-          .addReplicaNodeNumbers((tile + 1) % STORAGE_NODE_COUNT)
+          .addReplicaNodeNumbers(tile % files.storageNodeCount())
+          .addReplicaNodeNumbers((tile + 1) % files.storageNodeCount())
           .addSectionCounts(SECTIONS_PER_TILE);
       for (int section = 0; section < SECTIONS_PER_TILE; section++) {
-        int row = section / 4;
-        double size = TILE_DEGREES / 4;
-        double left = west + size * (section % 4);
+        int row = section / 4 % files.boxesPerSide();
+        double size = files.degrees() / files.boxesPerSide();
+        double left = west + size * (section % files.boxesPerSide());
         double bottom = south + size * row;
         page.addFirstChunks(section * CHUNKS_PER_SECTION)
             .addChunkCounts(CHUNKS_PER_SECTION)
@@ -110,17 +135,30 @@ final class FullSizeArchive {
 
   /** Uses the default rates if {@code fittedRates} is empty. */
   static ClusterProfile createCluster(List<Double> fittedRates) {
+    return createCluster(fittedRates, 1, 0);
+  }
+
+  /** Each disk of a storage host is a node. With 0, {@code secondsPerDiskRead} is not measured. */
+  static ClusterProfile createCluster(
+      List<Double> fittedRates, int disksPerHost, double secondsPerDiskRead) {
+    int storageNodeCount = STORAGE_NODE_COUNT * disksPerHost;
     List<Member> members = new ArrayList<>();
-    for (int number = 0; number < STORAGE_NODE_COUNT + COMPUTE_NODE_COUNT; number++) {
+    for (int number = 0; number < storageNodeCount + COMPUTE_NODE_COUNT; number++) {
       NodeInfo.Builder info =
           NodeInfo.newBuilder()
               .setRole(
-                  number < STORAGE_NODE_COUNT
+                  number < storageNodeCount
                       ? NodeRole.NODE_ROLE_STORAGE
                       : NodeRole.NODE_ROLE_COMPUTE)
               .setCoreCount(8)
               .setMemoryBudgetBytes(16_000_000_000L);
-      members.add(Member.newBuilder().setInfo(info).setNodeNumber(number).setIsLive(true).build());
+      members.add(
+          Member.newBuilder()
+              .setInfo(info)
+              .setNodeNumber(number)
+              .setIsLive(true)
+              .setSpeed(NodeSpeed.newBuilder().setSecondsPerDiskRead(secondsPerDiskRead))
+              .build());
     }
     return new ClusterProfile(
         members, ClusterState.newBuilder().addAllFittedRates(fittedRates).build());

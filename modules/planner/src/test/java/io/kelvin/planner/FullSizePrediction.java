@@ -10,10 +10,12 @@ import java.util.Map;
 
 /**
  * Prints the cost model's predictions for {@link FullSizeArchive}, and what planning costs. The
- * argument is a file with the {@code rates} of {@code kelvin explain --json} on a calibrated
- * cluster.
+ * arguments are a file with the {@code rates} of {@code kelvin explain --json} on a calibrated
+ * cluster, and the number of hard disks in each storage host.
  */
 public final class FullSizePrediction {
+  private static final double SECONDS_PER_DISK_READ = 1.0 / 150;
+
   private FullSizePrediction() {}
 
   /** Returns the fitted rates of CPU time and latency, with the archive's own links and cores. */
@@ -34,18 +36,24 @@ public final class FullSizePrediction {
   }
 
   public static void main(String[] arguments) throws IOException {
-    ClusterProfile cluster = FullSizeArchive.createCluster(readRates(Path.of(arguments[0])));
-    for (int tileCount : new int[] {1_000, 10_000, 100_000, 1_000_000, 10_000_000}) {
+    int disksPerHost = Integer.parseInt(arguments[1]);
+    List<Double> rates = readRates(Path.of(arguments[0]));
+    // The disks of a host share its link.
+    int linkIndex = CostTerm.BUSIEST_STORAGE_BYTE.getIndex();
+    rates.set(linkIndex, disksPerHost * rates.get(linkIndex));
+    ClusterProfile cluster =
+        FullSizeArchive.createCluster(rates, disksPerHost, SECONDS_PER_DISK_READ);
+    for (int segmentCount : new int[] {1_000, 10_000, 100_000, 1_000_000, 10_000_000}) {
       for (int gridWidth : new int[] {3_500, 16_000, 50_000, 140_000}) {
         long startNanos = System.nanoTime();
-        Planner planner = FullSizeArchive.planMean(tileCount, gridWidth, cluster);
+        Planner planner = FullSizeArchive.planSegmentMean(segmentCount, gridWidth, cluster);
         double planningSeconds = (double) (System.nanoTime() - startNanos) / 1e9;
         System.gc();
         long heapBytes = Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
         Plan plan = planner.getPlan();
         System.out.printf(
-            "%d tiles, result %.2f GB: %s on %d nodes, %.1f s, %.0f GB read, %.0f GB between nodes; %d tasks, planned in %.1f s and %d MB%n",
-            tileCount,
+            "%d segments, result %.2f GB: %s on %d nodes, %.1f s, %.0f GB read, %.0f GB between nodes; %d tasks, planned in %.1f s and %d MB%n",
+            segmentCount,
             planner.getModel().getResultBytes() / 1e9,
             plan.strategy().getWireName(),
             plan.nodeCount(),

@@ -77,6 +77,10 @@ public final class BlobMethods {
   public static final Method<EchoMessage, EchoMessage> ECHO =
       new Method<>(107, "echo", EchoMessage.parser(), EchoMessage.parser()).asBulk();
 
+  /** Fails with REFUSED while the node's disk completes no write. It does not use the disk. */
+  public static final Method<Empty, Empty> CHECK_WRITES =
+      new Method<>(109, "check_writes", Empty.parser(), Empty.parser());
+
   /** Shows that calls work in both directions: the node sends a PING before it responds. */
   public static final Method<PingBackRequest, Empty> PING_BACK =
       new Method<>(131, "ping_back", PingBackRequest.parser(), Empty.parser());

@@ -27,5 +27,11 @@ public final class CompactionMethods {
   /** A node cancels a task that has not been polled for this long. */
   public static final long LEASE_MILLIS = 15_000;
 
+  /**
+   * A node on which queries compete for memory retains that of compaction for this long after its
+   * last task. It exceeds the time of an election.
+   */
+  public static final long LOAN_RETENTION_MILLIS = 10_000;
+
   private CompactionMethods() {}
 }

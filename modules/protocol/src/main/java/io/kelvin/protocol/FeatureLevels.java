@@ -33,7 +33,13 @@ public final class FeatureLevels {
   /** Compaction transcodes chunks, and writes segments of format version 4. */
   public static final int TILE_FORMAT_4 = 4;
 
-  public static final int LATEST = 4;
+  /** Enables nothing. Unreleased builds gave it other formats; see journal/unreleased.md. */
+  public static final int RESERVED = 5;
+
+  /** Catalog snapshots have format version 9, and their segments in packed form. */
+  public static final int PACKED_SEGMENTS = 6;
+
+  public static final int LATEST = 6;
 
   /** The levels of this build. */
   public static final FeatureRange SUPPORTED = createRange(INITIAL, LATEST);

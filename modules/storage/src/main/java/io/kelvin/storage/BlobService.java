@@ -30,6 +30,7 @@ import io.kelvin.transport.Payload;
 import java.nio.ByteBuffer;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.zip.CRC32C;
@@ -50,7 +51,9 @@ public final class BlobService {
   private final Inventory inventory;
   private volatile LongSupplier unverifiedAgeMillis = () -> 0;
   private volatile boolean hasDiskFault;
+  private final AtomicLong receivedBlobCount = new AtomicLong();
   private volatile boolean isDiskSlow;
+  private volatile boolean areWritesHung;
 
   /** Registers the methods with the context's transport. */
   public BlobService(BlobContext context) {
@@ -66,6 +69,7 @@ public final class BlobService {
     register(BlobMethods.PING, _ -> CompletableFuture.completedFuture(empty));
     register(BlobMethods.ECHO, CompletableFuture::completedFuture);
     register(BlobMethods.ADMIT_BLOB, this::admitBlob);
+    register(BlobMethods.CHECK_WRITES, _ -> checkWrites());
     register(BlobMethods.PING_BACK, request -> PeerProber.pingCaller(context.transport(), request));
     register(BlobMethods.COPY_BLOB, this::copy);
     register(BlobMethods.CONFIRM_BLOB, this::confirmBlob);
@@ -205,6 +209,21 @@ public final class BlobService {
         .setStoredBytes(context.store().getStoredBytes());
   }
 
+  long getReceivedBlobCount() {
+    return receivedBlobCount.get();
+  }
+
+  void setWritesHung(boolean areWritesHung) {
+    this.areWritesHung = areWritesHung;
+  }
+
+  private CompletableFuture<Empty> checkWrites() {
+    if (areWritesHung) {
+      throw new KelvinException(ErrorCode.REFUSED, "the node's disk completes no write");
+    }
+    return CompletableFuture.completedFuture(Empty.getDefaultInstance());
+  }
+
   void setDiskSlow(boolean isDiskSlow) {
     this.isDiskSlow = isDiskSlow;
   }
@@ -240,6 +259,7 @@ public final class BlobService {
     if (key.isTile()) {
       admission.trackPiece(key, length, write);
     }
+    write.thenAccept(isComplete -> receivedBlobCount.addAndGet(isComplete ? 1 : 0));
     return write;
   }
 

@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
  * leader counts the node as dead. While only writes, listings or reads of tiles do, the heartbeats
  * report a disk fault: the node serves its tiles, which can be last copies, but the leader copies
  * them elsewhere. A write probe that outlasts its interval only makes the leader prefer other nodes
- * for new replicas.
+ * for new replicas; after two intervals in which no blob is stored either, uploads leave the node.
  */
 public final class DiskMonitor {
   /** One thread per probe, so that a hung one does not delay the other. */
@@ -22,6 +22,7 @@ public final class DiskMonitor {
 
   private static final Logger LOG = LoggerFactory.getLogger(DiskMonitor.class);
   private static final long INTERVAL_MILLIS = 2_000;
+  private static final long MAX_WRITE_STALL_MILLIS = 2 * INTERVAL_MILLIS;
   private static final int MAX_FAILURE_COUNT = 3;
   private static final long PROBE_TIMEOUT_MILLIS = 60_000;
 
@@ -30,6 +31,8 @@ public final class DiskMonitor {
   private final Executor executor;
   private final Probe readProbe;
   private final Probe writeProbe;
+  private long receivedBlobCount;
+  private long writeStallMillis;
 
   /** Creates a monitor whose {@code executor} has {@link #THREAD_COUNT} threads of its own. */
   public DiskMonitor(BlobService blobs, Executor executor, HeartbeatSender heartbeats) {
@@ -59,6 +62,11 @@ public final class DiskMonitor {
     readProbe.checkOutcome();
     writeProbe.checkOutcome();
     blobs.setDiskSlow(writeProbe.attemptAgeMillis > 0);
+    long blobCount = blobs.getReceivedBlobCount();
+    boolean isStalled = writeProbe.attemptAgeMillis > 0 && blobCount == receivedBlobCount;
+    receivedBlobCount = blobCount;
+    writeStallMillis = isStalled ? writeStallMillis + INTERVAL_MILLIS : 0;
+    blobs.setWritesHung(writeStallMillis >= MAX_WRITE_STALL_MILLIS);
   }
 
   /** An operation that is repeated at each interval, unless it is still running. */

@@ -38,10 +38,12 @@ final class DiskScheduler<T> {
 
   private static final int RANGES_PER_REQUEST_OVERHEAD = 16;
   private static final int MAX_UNCREDITED_BATCHES = 2;
-  private static final long MAX_BATCH_BYTES = 8 << 20;
 
   /** Also bounds the files that loaded requests keep open. */
   private static final long MIN_HELD_BYTES_PER_READ = 64 << 10;
+
+  /** About 3 s of a busy disk, since readers compare the backlogs of different disks. */
+  private static final int RATIO_SAMPLE_READ_COUNT = 1024;
 
   private static final long OLD_REQUEST_MILLIS = 2_000;
 
@@ -94,17 +96,6 @@ final class DiskScheduler<T> {
     static Demand forJob(IoClass ioClass, long nowMillis) {
       return new Demand(ioClass, nowMillis, null, null, List.of(), 0, 0, 0);
     }
-
-    boolean isNear(Demand other) {
-      for (Extent read : fileReads) {
-        for (Extent otherRead : other.fileReads) {
-          if (read.isNear(otherRead)) {
-            return true;
-          }
-        }
-      }
-      return false;
-    }
   }
 
   /**
@@ -119,6 +110,7 @@ final class DiskScheduler<T> {
       int waitingCount,
       long queryBytes,
       long backlogMillis,
+      long meanBacklogMillis,
       long readMicros,
       long stallMillis,
       long startedCount,
@@ -148,6 +140,7 @@ final class DiskScheduler<T> {
     final List<Request> requests = new ArrayList<>();
     private final Lane lane;
     private long progressMillis = getMillis();
+    private int readCount;
 
     private Batch(Lane lane) {
       this.lane = lane;
@@ -164,12 +157,17 @@ final class DiskScheduler<T> {
   private final List<Batch> batches = new ArrayList<>();
   private final long[] creditMicros = new long[Lane.values().length];
   private final ReadAheadBudget readAhead = new ReadAheadBudget();
+  private final BatchPlanner<Request> batchPlanner = new BatchPlanner<>(request -> request.demand);
   private final DiskStatistics statistics = new DiskStatistics();
   private long requestCount;
   private int waitingRangeCount;
   private long queryBytes;
   private long queryReadCount;
   private long queryMicros;
+
+  /** The recent ratio of the reads of queries' batches to the sum of their requests' estimates. */
+  private double readsPerEstimate = 1;
+
   private long startedCount;
   private long waitMillis;
 
@@ -267,6 +265,7 @@ final class DiskScheduler<T> {
 
   void recordRead(Batch batch, int byteCount, boolean isSeek) {
     batch.progressMillis = getMillis();
+    batch.readCount++;
     statistics.recordRead(nanoClock.getAsLong());
     recordTransfer(batch, byteCount, isSeek);
   }
@@ -280,6 +279,12 @@ final class DiskScheduler<T> {
   void finishBatch(Batch batch) {
     chargeLane(batch.lane, MIN_BATCH_MICROS);
     batches.remove(batch);
+    int estimate = batch.requests.stream().mapToInt(request -> request.demand.readCount()).sum();
+    if (batch.lane.ioClass == IoClass.QUERY && estimate > 0 && batch.readCount > 0) {
+      double weight = (double) estimate / (estimate + RATIO_SAMPLE_READ_COUNT);
+      readsPerEstimate +=
+          weight * (Math.min(1, (double) batch.readCount / estimate) - readsPerEstimate);
+    }
     statistics.recordEnd(nanoClock.getAsLong());
     batch.requests.forEach(request -> countBacklog(request.demand, -1));
   }
@@ -309,10 +314,14 @@ final class DiskScheduler<T> {
       stallMillis = Math.max(stallMillis, batchMillis >= STALLED_MILLIS ? batchMillis : 0);
     }
     long readMicros = statistics.getMeanReadNanos(nowNanos) / 1000;
+    double backlogMicros =
+        readsPerEstimate * (double) (queryReadCount * (readMicros > 0 ? readMicros : SEEK_MICROS));
+    long backlogMillis = (long) (backlogMicros / 1000);
     return new Status(
         byArrival.size(),
         queryBytes,
-        queryReadCount * (readMicros > 0 ? readMicros : SEEK_MICROS) / 1000,
+        backlogMillis,
+        statistics.updateMeanBacklog(backlogMillis, nowNanos),
         readMicros,
         stallMillis,
         startedCount,
@@ -353,35 +362,34 @@ final class DiskScheduler<T> {
   private Batch startBatch(Lane lane, Request first) {
     Batch batch = new Batch(lane);
     startRequest(batch, first);
-    addNearRequests(batch);
+    addSharingRequests(batch);
     batches.add(batch);
     statistics.recordStart(nanoClock.getAsLong());
     return batch;
   }
 
-  /**
-   * Adds the requests that overlap or continue the batch's reads, whatever their deadlines. The
-   * file's others stay in the queue, where their own neighbours can join them.
-   */
-  private void addNearRequests(Batch batch) {
+  /** Adds the requests that {@link BatchPlanner} chooses, while they fit in the read-ahead. */
+  private void addSharingRequests(Batch batch) {
     Request first = batch.requests.getFirst();
     TreeSet<Request> others = byFile.get(first.demand.file());
-    long byteCount = first.getHeldBytes();
-    for (int index = 0; others != null && index < batch.requests.size(); index++) {
-      Demand member = batch.requests.get(index).demand;
-      for (Request request : List.copyOf(others)) {
-        InboundCall.Client client = request.demand.client();
-        if (request.demand.ioClass() == batch.lane.ioClass
-            && byteCount + request.getHeldBytes() <= MAX_BATCH_BYTES
-            && request.demand.isNear(member)
-            && client != null
-            && readAhead.hasRoom(client)
-            && readAhead.hasRoom()) {
-          byteCount += request.getHeldBytes();
-          startRequest(batch, request);
-        }
+    if (others == null) {
+      return;
+    }
+    List<Request> candidates =
+        others.stream()
+            .filter(request -> request.demand.ioClass() == batch.lane.ioClass)
+            .filter(this::hasClientRoom)
+            .toList();
+    for (Request request : batchPlanner.planBatch(first, candidates)) {
+      if (request != first && readAhead.hasRoomInBatch() && hasClientRoom(request)) {
+        startRequest(batch, request);
       }
     }
+  }
+
+  private boolean hasClientRoom(Request request) {
+    InboundCall.Client client = request.demand.client();
+    return client != null && readAhead.hasRoom(client);
   }
 
   private void startRequest(Batch batch, Request request) {

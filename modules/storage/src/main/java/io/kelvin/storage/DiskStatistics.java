@@ -10,6 +10,10 @@ final class DiskStatistics {
 
   private static final long MEAN_LIFETIME_NANOS = 10_000_000_000L;
 
+  private static final double BACKLOG_TIME_CONSTANT_NANOS = 2e9;
+
+  private double meanBacklogMillis;
+  private long backlogNanos;
   private int runningCount;
   private long updateNanos;
   private long busyNanos;
@@ -65,6 +69,18 @@ final class DiskStatistics {
   /** Returns for how long jobs have been running without the progress of any. */
   long getStallNanos(long nowNanos) {
     return runningCount == 0 ? 0 : nowNanos - progressNanos;
+  }
+
+  /**
+   * Takes {@code backlogMillis} for the backlog since the last call, and returns the recent mean.
+   */
+  long updateMeanBacklog(long backlogMillis, long nowNanos) {
+    double elapsedNanos = Math.abs((double) (nowNanos - backlogNanos));
+    backlogNanos = nowNanos;
+    meanBacklogMillis +=
+        ((double) backlogMillis - meanBacklogMillis)
+            * (elapsedNanos / (elapsedNanos + BACKLOG_TIME_CONSTANT_NANOS));
+    return (long) meanBacklogMillis;
   }
 
   private void advanceTime(long nowNanos) {

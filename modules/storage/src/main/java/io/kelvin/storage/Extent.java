@@ -15,11 +15,6 @@ record Extent(long start, long end) {
     return (int) (end - start);
   }
 
-  /** Returns whether one read could cover the end of one extent and the start of the other. */
-  boolean isNear(Extent other) {
-    return Math.max(start, other.start) - Math.min(end, other.end) <= MAX_GAP_LENGTH;
-  }
-
   /**
    * Covers {@code ranges}, which are sorted by start and may overlap, with the fewest reads. Each
    * starts at a page boundary.

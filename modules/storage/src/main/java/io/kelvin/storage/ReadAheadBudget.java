@@ -11,16 +11,30 @@ import java.util.Map;
  */
 final class ReadAheadBudget {
   static final long MAX_BYTES = 32 << 20;
+
+  /** A request that is left out of a batch costs a second read of the same bytes. */
+  static final long MAX_BYTES_IN_BATCH = 42 << 20;
+
   static final long MAX_CLIENT_BYTES = 12 << 20;
 
   private final Map<InboundCall.Client, Long> bytesByClient = new HashMap<>();
 
+  /** Returns whether a batch may start. */
   boolean hasRoom() {
+    return countBytes() < MAX_BYTES;
+  }
+
+  /** Returns whether a starting batch may take a further request. */
+  boolean hasRoomInBatch() {
+    return countBytes() < MAX_BYTES_IN_BATCH;
+  }
+
+  private long countBytes() {
     long byteCount = 0;
     for (Map.Entry<InboundCall.Client, Long> entry : bytesByClient.entrySet()) {
       byteCount += entry.getKey().isBlocked() ? 0 : entry.getValue();
     }
-    return byteCount < MAX_BYTES;
+    return byteCount;
   }
 
   /** The link updates a client's state only while it has a response waiting. */

@@ -71,6 +71,7 @@ final class ReadHandler implements Transport.Handler<ReadBlobsRequest, ReadBlobs
         .setBytesPerMilli(link.bytesPerMilli())
         .setDiskWaitingBytes(disk.queryBytes())
         .setDiskBacklogMillis(Math.clamp(disk.backlogMillis(), 0, Integer.MAX_VALUE))
+        .setDiskMeanBacklogMillis(Math.clamp(disk.meanBacklogMillis(), 0, Integer.MAX_VALUE))
         .setDiskReadMicros(Math.clamp(disk.readMicros(), 0, Integer.MAX_VALUE))
         .setDiskStallMillis(Math.clamp(disk.stallMillis(), 0, Integer.MAX_VALUE));
   }

@@ -17,18 +17,25 @@ public record RemoteBlob(Transport transport, String address, BlobKey key) {
 
   /** Returns unverified bytes, or fails with NOT_FOUND if the node cannot serve them. */
   public CompletableFuture<Payload> read(long offset, int length, long timeoutMillis) {
-    return read(offset, length, timeoutMillis, MAX_REFUSAL_COUNT);
+    return read(
+        ReadBlobsRequest.newBuilder().addOffsets(offset).addLengths(length).build(), timeoutMillis);
+  }
+
+  /**
+   * Like the other overload, for the concatenation of the offsets and lengths in {@code ranges}.
+   */
+  public CompletableFuture<Payload> read(ReadBlobsRequest ranges, long timeoutMillis) {
+    return read(ranges, timeoutMillis, MAX_REFUSAL_COUNT);
   }
 
   private CompletableFuture<Payload> read(
-      long offset, int length, long timeoutMillis, int retryCount) {
-    return readRanges(
-            ReadBlobsRequest.newBuilder().addOffsets(offset).addLengths(length), timeoutMillis)
+      ReadBlobsRequest ranges, long timeoutMillis, int retryCount) {
+    return readRanges(ranges.toBuilder(), timeoutMillis)
         // The node refuses a request that has waited long in one of its queues.
         .exceptionallyCompose(
             failure ->
                 KelvinException.from(failure).getCode() == ErrorCode.REFUSED && retryCount > 0
-                    ? read(offset, length, timeoutMillis, retryCount - 1)
+                    ? read(ranges, timeoutMillis, retryCount - 1)
                     : CompletableFuture.failedFuture(failure));
   }
 

@@ -4,7 +4,6 @@ import static io.kelvin.protocol.proto.BlobKind.BLOB_KIND_TILE;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
-import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.kelvin.transport.InboundCall;
@@ -49,31 +48,59 @@ class DiskSchedulerTest {
   }
 
   @Test
-  void requestsForOneFileShareABatchUpToItsLimit() {
+  void requestsForTheSameBytesShareABatchWithinTheReadAhead() {
     addQuery("other", 5);
-    for (int index = 0; index < 4; index++) {
-      addRequest("part" + index, IoClass.QUERY, 1000L * index, new Client(), 0, 3 * MIB);
+    for (int index = 0; index < 20; index++) {
+      addRequest("same", IoClass.QUERY, 1000L * index, new Client(), 0, 3 * MIB);
     }
-    assertEquals(List.of("part0", "part1"), getNames(scheduler.startBatch()));
-    assertEquals(List.of("other"), getNames(scheduler.startBatch()));
-    assertNull(scheduler.startBatch());
+    assertEquals(ReadAheadBudget.MAX_BYTES_IN_BATCH / (3 * MIB), getNames(serveBatch()).size());
+    assertEquals(List.of("other"), getNames(serveBatch()));
   }
 
   @Test
   void batchTakesAChainOfAdjacentRequestsAndLeavesDistantOnes() {
     int[] startMebibytes = {10, 30, 14, 12, 8};
     for (int index = 0; index < startMebibytes.length; index++) {
-      long start = (long) startMebibytes[index] * MIB;
-      addRequest(
-          "at" + startMebibytes[index],
-          IoClass.QUERY,
-          index,
-          new Client(),
-          0,
-          new Extent(start, start + MIB));
+      addRead("at" + startMebibytes[index], index, startMebibytes[index] << 10, 1024);
     }
-    assertEquals(List.of("at10", "at12", "at8", "at14"), getNames(serveBatch()));
+    assertEquals(List.of("at10", "at8", "at12", "at14"), getNames(serveBatch()));
     assertEquals(List.of("at30"), getNames(serveBatch()));
+  }
+
+  @Test
+  void laterRequestJoinsABatchOnlyIfItCostsNoRead() {
+    addRead("urgent", 0, 4_000, 600);
+    addRead("inside", 1_000, 4_100, 100);
+    addRead("before", 2_000, 3_400, 600);
+    addRead("after", 3_000, 4_600, 600);
+    assertEquals(List.of("urgent", "inside", "before"), getNames(serveBatch()));
+    assertEquals(List.of("after"), getNames(serveBatch()));
+  }
+
+  @Test
+  void longRunIsCutIntoFullReadsFromItsStart() {
+    for (int unit = 0; unit < 17; unit++) {
+      addRead(String.valueOf(unit), unit == 11 ? 0 : 1, 636L * unit, 636);
+    }
+    assertEquals(List.of("11", "8", "9", "10", "12", "13", "14", "15"), getNames(serveBatch()));
+    assertEquals(8, getNames(serveBatch()).size());
+    assertEquals(List.of("16"), getNames(serveBatch()));
+  }
+
+  @Test
+  void backlogCountsASharedReadOnce() {
+    for (int index = 0; index < 8_000; index++) {
+      addRequest("query", IoClass.QUERY, index, new Client(), index / 2, MIB);
+      if (index % 2 == 1 && index >= 200) {
+        serveBatch();
+      }
+    }
+    double expectedMillis = 100 * getServiceNanos(MIB) / 1e6;
+    assertEquals(expectedMillis, (double) scheduler.getStatus().backlogMillis(), 50);
+    long meanMillis = scheduler.getStatus().meanBacklogMillis();
+    assertEquals(expectedMillis, (double) meanMillis, 100);
+    IntStream.range(0, 100).forEach(_ -> addQuery("burst", 0));
+    assertEquals(meanMillis, scheduler.getStatus().meanBacklogMillis());
   }
 
   @Test
@@ -270,6 +297,11 @@ class DiskSchedulerTest {
     return addRequest(name, IoClass.QUERY, deadlineMillis, new Client(), ++fileCount, MIB);
   }
 
+  private void addRead(String name, long deadlineMillis, long startKib, long lengthKib) {
+    Extent read = new Extent(startKib << 10, (startKib + lengthKib) << 10);
+    addRequest(name, IoClass.QUERY, deadlineMillis, new Client(), 0, read);
+  }
+
   private void addWork(IoClass ioClass, int byteCount) {
     Client client = ioClass == IoClass.SCRUB ? null : new Client();
     addRequest(ioClass.name(), ioClass, getMillis(), client, ++fileCount, byteCount);
@@ -297,9 +329,10 @@ class DiskSchedulerTest {
 
   private DiskScheduler<String>.Batch loadBatch() {
     DiskScheduler<String>.Batch batch = running.remove();
-    for (DiskScheduler<String>.Request request : batch.requests) {
-      nowNanos += getServiceNanos(request.demand.byteCount());
-      scheduler.recordRead(batch, (int) request.demand.byteCount(), true);
+    for (List<Extent> reads :
+        batch.requests.stream().map(request -> request.demand.fileReads()).distinct().toList()) {
+      nowNanos += getServiceNanos(reads.getFirst().getLength());
+      scheduler.recordRead(batch, reads.getFirst().getLength(), true);
     }
     scheduler.finishBatch(batch);
     return batch;

@@ -146,4 +146,15 @@ class ArchitectureTest {
         .map(module -> "io.kelvin." + module + "..")
         .toArray(String[]::new);
   }
+
+  @Test
+  void coordinatorsTakeEveryHeapCeilingFromTheirMemoryPlan() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(
+            "io.kelvin.coordinator..", "io.kelvin.catalog..", "io.kelvin.consensus..")
+        .should()
+        .callMethod(Runtime.class, "maxMemory")
+        .check(CLASSES);
+  }
 }

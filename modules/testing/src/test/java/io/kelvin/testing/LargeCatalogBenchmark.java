@@ -18,6 +18,7 @@ import io.kelvin.fakes.FakeLoop;
 import io.kelvin.fakes.FakeNetwork;
 import io.kelvin.fakes.FakeRaftGroup;
 import io.kelvin.protocol.BlobMethods;
+import io.kelvin.protocol.CompactionMethods;
 import io.kelvin.protocol.ExecutorMethods;
 import io.kelvin.protocol.FeatureLevels;
 import io.kelvin.protocol.LeaderMethods;
@@ -26,6 +27,7 @@ import io.kelvin.protocol.proto.AttemptReport;
 import io.kelvin.protocol.proto.BlobCopy;
 import io.kelvin.protocol.proto.Command;
 import io.kelvin.protocol.proto.CommandResult;
+import io.kelvin.protocol.proto.Empty;
 import io.kelvin.protocol.proto.ExecutorCommand;
 import io.kelvin.protocol.proto.HeartbeatRequest;
 import io.kelvin.protocol.proto.NodeInfo;
@@ -43,6 +45,7 @@ import java.io.BufferedInputStream;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -50,12 +53,13 @@ import java.util.function.BooleanSupplier;
 
 /**
  * Runs the production leader and driver on a catalog of synthetic entries, to their end: a query
- * over all tiles, and the repair of a lost storage node. The other nodes are stubs that acknowledge
- * each command after a simulated delay, so the real time that passes is the CPU time of the leader
- * and the driver, on one thread and without sockets.
+ * over all tiles, the status, the choice of compaction batches, and the repair of a lost storage
+ * node. The other nodes are stubs that acknowledge each command after a simulated delay, so the
+ * real time that passes is the CPU time of the leader and the driver, on one thread and without
+ * sockets.
  *
  * <p>Arguments: a backup from {@code io.kelvin.catalog.CatalogBenchmark}, and the number of compute
- * nodes.
+ * nodes. The system property {@code kelvin.replica_count} must be that of the backup.
  */
 public final class LargeCatalogBenchmark {
   private static final String LEADER_ADDRESS = "coordinator";
@@ -78,6 +82,7 @@ public final class LargeCatalogBenchmark {
   private long taskCount;
   private long chunkCount;
   private long copyCount;
+  private long compactionTaskCount;
 
   private LargeCatalogBenchmark(String backupFile, int computeCount) throws IOException {
     try (InputStream input = new BufferedInputStream(new FileInputStream(backupFile))) {
@@ -89,14 +94,14 @@ public final class LargeCatalogBenchmark {
     ReplicatedLog<Command, CommandResult> log = raft.createLog(self, catalog, loop);
     LeaderOptions options =
         new LeaderOptions(
-            2,
+            Integer.getInteger("kelvin.replica_count", 2),
             1L << 30,
             10,
             DAY_MILLIS,
             DAY_MILLIS,
             DAY_MILLIS,
             new AbsenceTimeouts(5_000, 0),
-            FeatureLevels.SEGMENTS,
+            FeatureLevels.LATEST,
             1L << 30,
             CompactionOptions.DEFAULT,
             UserLimits.getDefaultInstance());
@@ -116,8 +121,10 @@ public final class LargeCatalogBenchmark {
   public static void main(String[] arguments) throws IOException {
     LargeCatalogBenchmark benchmark =
         new LargeCatalogBenchmark(arguments[0], Integer.parseInt(arguments[1]));
+    benchmark.measureCensus();
     benchmark.measureQuery();
     benchmark.measureRepair();
+    benchmark.measureCompaction();
   }
 
   private void measureQuery() {
@@ -126,7 +133,7 @@ public final class LargeCatalogBenchmark {
         coordinator.getServices().queries().submitQuery(QueryParser.parse(QUERY_JSON), "user", "");
     measurePhase("query, until the first task", () -> taskCount > 0);
     long queryId = accepted.join().getSpec().getQueryId();
-    long expectedChunkCount = 32 * catalog.getVersion();
+    long expectedChunkCount = 32 * catalog.findDataset("swath").orElseThrow().getTileCount();
     measurePhase("query, until its last tasks", () -> chunkCount > expectedChunkCount * 0.99);
     System.out.printf("added heap: %d MB%n", (measureHeapBytes() - heapBytes) / 1_000_000);
     measurePhase("query, until its end", () -> catalog.getActiveQueries().isEmpty());
@@ -136,6 +143,29 @@ public final class LargeCatalogBenchmark {
           "ran %d of %d chunks: %s".formatted(chunkCount, expectedChunkCount, query));
     }
     System.out.printf("%d tasks, %d chunks%n", taskCount, chunkCount);
+  }
+
+  /** The part of the status and the metrics that depends on the catalog's size. */
+  private void measureCensus() {
+    double[] millis = new double[11];
+    for (int index = 0; index < millis.length; index++) {
+      loop.runFor(100);
+      long startNanos = System.nanoTime();
+      coordinator.getServices().replication().getReplicaSets().takeCensus();
+      millis[index] = (System.nanoTime() - startNanos) / 1e6;
+    }
+    Arrays.sort(millis);
+    System.out.printf(
+        "census: median %.1f ms, maximum %.1f ms%n",
+        millis[millis.length / 2], millis[millis.length - 1]);
+  }
+
+  private void measureCompaction() {
+    coordinator
+        .getServices()
+        .compaction()
+        .awaitCompaction("swath", catalog.getVersion(), DAY_MILLIS);
+    measurePhase("compaction, until the first task", () -> compactionTaskCount > 0);
   }
 
   private void measureRepair() {
@@ -218,6 +248,13 @@ public final class LargeCatalogBenchmark {
         request ->
             completedFuture(
                 OpenQueryResponse.newBuilder().setDenseBytes(request.getDenseBytes()).build()));
+    transport.register(
+        CompactionMethods.START_TASK,
+        loop,
+        _ -> {
+          compactionTaskCount++;
+          return completedFuture(Empty.getDefaultInstance());
+        });
     long[] reportCount = {0};
     transport.register(
         ExecutorMethods.SYNC,

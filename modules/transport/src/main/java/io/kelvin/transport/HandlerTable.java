@@ -8,13 +8,16 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Collectors;
 
 /** The methods that a node serves. Dispatch never throws, and fails only with KelvinException. */
 final class HandlerTable {
   private record Entry<Q extends MessageLite, R extends MessageLite>(
-      Method<Q, R> method, Transport.Handler<Q, R> handler) {
+      Method<Q, R> method, Transport.Handler<Q, R> handler, LongAdder callCount) {
 
     CompletableFuture<Envelope<R>> dispatch(byte[] message, Payload payload, InboundCall call) {
+      callCount.increment();
       Envelope<Q> request;
       try {
         request = new Envelope<>(method.requestParser().parseFrom(message), payload);
@@ -36,7 +39,8 @@ final class HandlerTable {
 
   <Q extends MessageLite, R extends MessageLite> void register(
       Method<Q, R> method, Transport.Handler<Q, R> handler) {
-    Entry<?, ?> existing = entries.putIfAbsent(method.id(), new Entry<>(method, handler));
+    Entry<?, ?> existing =
+        entries.putIfAbsent(method.id(), new Entry<>(method, handler, new LongAdder()));
     if (existing != null) {
       throw new IllegalStateException(
           "methods %s and %s both have id %d"
@@ -50,6 +54,13 @@ final class HandlerTable {
     return entry == null
         ? HandlerTable.<MessageLite>rejectUnknown(methodId, payload)
         : entry.dispatch(message, payload, call);
+  }
+
+  Map<String, Long> getReceivedCallCounts() {
+    return entries.values().stream()
+        .collect(
+            Collectors.toMap(
+                entry -> entry.method().name(), entry -> entry.callCount().sum(), Long::sum));
   }
 
   /** Invokes the handler without serializing the request. */

@@ -52,6 +52,8 @@ public final class NettyTransport implements Transport, AutoCloseable {
     }
   }
 
+  private record BulkSource(String address, int methodId) {}
+
   private record Peer(String address, boolean isBulk) {}
 
   private static final int IDLE_SECONDS = 30;
@@ -68,7 +70,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
   private final UnauthenticatedConnections unauthenticatedConnections;
   private final HandlerTable handlers = new HandlerTable();
   private final Map<Peer, ClientConnection> connections = new ConcurrentHashMap<>();
-  private final Map<Integer, LongAdder> bulkReadCountsByMethodId = new ConcurrentHashMap<>();
+  private final Map<BulkSource, LongAdder> bulkReadCounts = new ConcurrentHashMap<>();
   private final Map<EventExecutor, SendQueue> sendQueues = new ConcurrentHashMap<>();
   private final ChannelGroup channels;
   private final String ownAddress;
@@ -79,7 +81,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
     this(threads, options, UnauthenticatedConnections.getDefaultCapacityBytes());
   }
 
-  NettyTransport(IoThreads threads, Options options, long maxUnauthenticatedBytes) {
+  public NettyTransport(IoThreads threads, Options options, long maxUnauthenticatedBytes) {
     this.threads = threads;
     this.options = options;
     pool = threads.getPayloadPool();
@@ -107,12 +109,12 @@ public final class NettyTransport implements Transport, AutoCloseable {
   }
 
   @Override
-  public long getBulkReadCount(Method<?, ?> method) {
-    return getBulkReadCounter(method.id()).sum();
+  public long getBulkReadCount(String address, Method<?, ?> method) {
+    return getBulkReadCounter(address, method.id()).sum();
   }
 
-  private LongAdder getBulkReadCounter(int methodId) {
-    return bulkReadCountsByMethodId.computeIfAbsent(methodId, _ -> new LongAdder());
+  private LongAdder getBulkReadCounter(String address, int methodId) {
+    return bulkReadCounts.computeIfAbsent(new BulkSource(address, methodId), _ -> new LongAdder());
   }
 
   @Override
@@ -134,6 +136,11 @@ public final class NettyTransport implements Transport, AutoCloseable {
   public <Q extends MessageLite, R extends MessageLite> void register(
       Method<Q, R> method, Handler<Q, R> handler) {
     handlers.register(method, handler);
+  }
+
+  @Override
+  public Map<String, Long> getReceivedCallCounts() {
+    return handlers.getReceivedCallCounts();
   }
 
   @Override
@@ -254,7 +261,8 @@ public final class NettyTransport implements Transport, AutoCloseable {
             Frame.MAX_PAYLOAD_LENGTH);
     if (peer.isBulk()) {
       decoder.setSlowReadListener(() -> slowUntilNanos = System.nanoTime() + SLOW_STATE_NANOS);
-      decoder.setProgressListener(methodId -> getBulkReadCounter(methodId).increment());
+      decoder.setProgressListener(
+          methodId -> getBulkReadCounter(peer.address(), methodId).increment());
     }
     ClientConnection connection =
         new ClientConnection(

@@ -3,6 +3,7 @@ package io.kelvin.transport;
 import com.google.protobuf.MessageLite;
 import java.nio.ByteBuffer;
 import java.util.Collection;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -48,10 +49,16 @@ public interface Transport {
 
   /**
    * Returns a number that grows whenever bytes of a response to {@code method} arrive on a bulk
-   * connection, from any node, and even if the response is incomplete or its call has timed out.
+   * connection from {@code address}, and even if the response is incomplete or its call has timed
+   * out.
    */
-  default long getBulkReadCount(Method<?, ?> method) {
+  default long getBulkReadCount(String address, Method<?, ?> method) {
     return 0;
+  }
+
+  /** Returns the number of calls that have arrived from other nodes, by the method's name. */
+  default Map<String, Long> getReceivedCallCounts() {
+    return Map.of();
   }
 
   /** Returns the load of the send queue that runs the calling handler; all 0 if there is none. */

@@ -117,10 +117,11 @@ class NettyTransportTest {
     NettyTransport server = start(SECRET, null, 0);
     NettyTransport client = start(SECRET, null, 0);
     exchange(client, server, ECHO, Payload.EMPTY).join().payload().close();
-    assertEquals(0, client.getBulkReadCount(ECHO));
+    assertEquals(0, client.getBulkReadCount(server.getAddress(), ECHO));
     exchange(client, server, ECHO.asBulk(), Payload.EMPTY).join().payload().close();
-    assertTrue(client.getBulkReadCount(ECHO) > 0);
-    assertEquals(0, client.getBulkReadCount(CUSTOM));
+    assertTrue(client.getBulkReadCount(server.getAddress(), ECHO) > 0);
+    assertEquals(0, client.getBulkReadCount(server.getAddress(), CUSTOM));
+    assertEquals(0, client.getBulkReadCount(client.getAddress(), ECHO));
   }
 
   @Test

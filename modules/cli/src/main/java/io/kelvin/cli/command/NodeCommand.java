@@ -24,7 +24,7 @@ import java.util.List;
  */
 final class NodeCommand implements Command {
   static final Flag COORDINATOR_MEMORY =
-      new Flag("coordinator-memory", "SIZE", "The largest heap of a coordinator (2GiB)");
+      new Flag("coordinator-memory", "SIZE", "The largest heap of a coordinator (4GiB)");
 
   static long getCoordinatorBytes(Arguments arguments, long defaultBytes) {
     return arguments.getBytes(COORDINATOR_MEMORY, defaultBytes, 64 * ByteSize.MIB);

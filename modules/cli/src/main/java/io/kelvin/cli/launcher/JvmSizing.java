@@ -2,6 +2,7 @@ package io.kelvin.cli.launcher;
 
 import static io.kelvin.cli.console.ByteSize.MIB;
 
+import io.kelvin.protocol.CoordinatorMemory;
 import io.kelvin.protocol.MemoryBudget;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -17,7 +18,7 @@ import java.util.List;
  * @param coreCount the cores that the node may use
  */
 public record JvmSizing(Role role, long memoryBytes, int coreCount) {
-  public static final long DEFAULT_COORDINATOR_BYTES = 2048 * MIB;
+  public static final long DEFAULT_COORDINATOR_BYTES = CoordinatorMemory.DEFAULT_HEAP_BYTES;
 
   private static final boolean IS_LINUX = System.getProperty("os.name").equals("Linux");
   private static final int MAX_COORDINATOR_CORE_COUNT = 4;
@@ -94,7 +95,7 @@ public record JvmSizing(Role role, long memoryBytes, int coreCount) {
   /** Returns the resident memory to plan for when many nodes share a machine. */
   long estimateResidentBytes() {
     return switch (role) {
-      case COORDINATOR -> memoryBytes / 4 + 200 * MIB;
+      case COORDINATOR -> memoryBytes / 8 + 200 * MIB;
       case STORAGE -> 56 * MIB;
       case COMPUTE ->
           memoryBytes + getCoreHeapBytes() + Math.min(memoryBytes / 4 + 112 * MIB, 200 * MIB);

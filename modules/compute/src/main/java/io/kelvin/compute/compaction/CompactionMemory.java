@@ -2,19 +2,27 @@ package io.kelvin.compute.compaction;
 
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
+import io.kelvin.protocol.CompactionMethods;
 import io.kelvin.protocol.MemoryBudget;
 import io.kelvin.protocol.MemoryLender;
 import io.kelvin.protocol.proto.PlanUsage;
 import io.kelvin.transport.EventLoop;
 import io.kelvin.transport.Failures;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
- * Borrows the memory of compaction from that of the node's accumulators. The loan shrinks only when
- * a task ends, so that a task does not wait for queries again between its steps.
+ * Borrows the memory of compaction from that of the node's accumulators, for steps in order of
+ * arrival.
+ *
+ * <p>Compaction claims the memory of one step against queries; further steps run beside it only in
+ * free memory. Once the lender has refused bytes, that step's memory is retained from task to task,
+ * so that compaction waits for a query's end once, and not in each task. See
+ * journal/compaction-share.md.
  */
 final class CompactionMemory {
   private static final long RETRY_INTERVAL_MILLIS = 100;
@@ -24,13 +32,20 @@ final class CompactionMemory {
 
   private static final long LOAN_UNIT_BYTES = 4096;
 
+  private record Step(
+      long byteCount, TaskState task, long deadlineMillis, CompletableFuture<Void> start) {}
+
   private final MemoryLender lender;
   private final EventLoop loop;
   private final long maxBytes;
-  private final List<Long> awaitedByteCounts = new ArrayList<>();
+  private final Deque<Step> waitingSteps = new ArrayDeque<>();
   private long borrowedBytes;
   private long usedBytes;
+  private long maxStepBytes;
+  private boolean isContended;
+  private boolean isRetryScheduled;
   private int taskCount;
+  private EventLoop.Timer retentionTimer = () -> {};
 
   CompactionMemory(MemoryLender lender, MemoryBudget budget, EventLoop loop) {
     this.lender = lender;
@@ -39,14 +54,15 @@ final class CompactionMemory {
   }
 
   /**
-   * Adds the loan, and what the waiting steps lack, which admission then withholds from queries.
-   * Bytes that plans block are not withheld, since those plans' queries may be waiting for them.
+   * Adds the loan, and what it lacks for the largest waiting step, which admission then withholds
+   * from queries. Bytes that plans block are not withheld, since those plans' queries may be
+   * waiting for them.
    */
   synchronized PlanUsage addUsage(PlanUsage plans) {
     long lackingBytes =
-        awaitedByteCounts.stream()
-            .mapToLong(byteCount -> usedBytes + byteCount)
-            .filter(loanBytes -> loanBytes + plans.getBorrowedBytes() <= maxBytes)
+        waitingSteps.stream()
+            .mapToLong(step -> roundUpLoan(step.byteCount()))
+            .filter(loanBytes -> loanBytes + plans.getBorrowedBytes() <= roundUpLoan(maxBytes))
             .map(loanBytes -> loanBytes - borrowedBytes)
             .reduce(0, Math::max);
     return plans.toBuilder()
@@ -57,11 +73,15 @@ final class CompactionMemory {
 
   synchronized void beginTask() {
     taskCount++;
+    retentionTimer.cancel();
   }
 
   synchronized void endTask() {
     taskCount--;
     returnUnusedBytes();
+    if (taskCount == 0) {
+      retentionTimer = loop.schedule(CompactionMethods.LOAN_RETENTION_MILLIS, this::endRetention);
+    }
   }
 
   /**
@@ -77,46 +97,72 @@ final class CompactionMemory {
               "a compaction task needs %d bytes, and node.memory allows %d"
                   .formatted(byteCount, maxBytes)));
     }
-    addAwaitedBytes(byteCount);
-    return borrowBytes(byteCount, task, loop.getMillis() + MAX_WAIT_MILLIS)
-        .whenComplete((_, _) -> removeAwaitedBytes(byteCount))
+    Step step =
+        new Step(byteCount, task, loop.getMillis() + MAX_WAIT_MILLIS, new CompletableFuture<>());
+    synchronized (this) {
+      waitingSteps.add(step);
+    }
+    startSteps();
+    return step.start()
         .thenCompose(_ -> Failures.capture(work).whenComplete((_, _) -> returnBytes(byteCount)));
   }
 
-  private CompletableFuture<Void> borrowBytes(long byteCount, TaskState task, long deadlineMillis) {
-    if (tryBorrowBytes(byteCount)) {
-      return CompletableFuture.completedFuture(null);
+  /** The continuations of the steps run without the lock. */
+  private void startSteps() {
+    dequeueSteps().forEach(Runnable::run);
+  }
+
+  private synchronized List<Runnable> dequeueSteps() {
+    List<Runnable> completions = new ArrayList<>();
+    for (Step step : List.copyOf(waitingSteps)) {
+      try {
+        checkWait(step);
+        if (step.equals(waitingSteps.getFirst()) && tryBorrowBytes(step.byteCount())) {
+          waitingSteps.removeFirst();
+          completions.add(() -> step.start().complete(null));
+        }
+      } catch (KelvinException error) {
+        waitingSteps.remove(step);
+        completions.add(() -> step.start().completeExceptionally(error));
+      }
     }
-    if (loop.getMillis() >= deadlineMillis) {
-      return CompletableFuture.failedFuture(
-          new KelvinException(
-              ErrorCode.REFUSED,
-              "the %d bytes of memory that a compaction task needs have been in use for %d ms"
-                  .formatted(byteCount, MAX_WAIT_MILLIS)));
+    if (!waitingSteps.isEmpty() && !isRetryScheduled) {
+      isRetryScheduled = true;
+      loop.schedule(RETRY_INTERVAL_MILLIS, this::retrySteps);
     }
-    CompletableFuture<Void> delay = new CompletableFuture<>();
-    loop.schedule(RETRY_INTERVAL_MILLIS, () -> delay.complete(null));
-    return delay
-        .thenRun(task::checkNotCancelled)
-        .thenCompose(_ -> borrowBytes(byteCount, task, deadlineMillis));
+    return completions;
   }
 
-  private synchronized void addAwaitedBytes(Long byteCount) {
-    awaitedByteCounts.add(byteCount);
+  /** A step that fits in the loan waits only for other steps, and has no deadline. */
+  private void checkWait(Step step) {
+    step.task().checkNotCancelled();
+    if (step.byteCount() > borrowedBytes && loop.getMillis() >= step.deadlineMillis()) {
+      throw new KelvinException(
+          ErrorCode.REFUSED,
+          "the %d bytes of memory that a compaction task needs have been in use for %d ms"
+              .formatted(step.byteCount(), MAX_WAIT_MILLIS));
+    }
   }
 
-  private synchronized void removeAwaitedBytes(Long byteCount) {
-    awaitedByteCounts.remove(byteCount);
+  private void retrySteps() {
+    synchronized (this) {
+      isRetryScheduled = false;
+    }
+    startSteps();
   }
 
-  private synchronized boolean tryBorrowBytes(long byteCount) {
+  private boolean tryBorrowBytes(long byteCount) {
     long lackingBytes = roundUpLoan(usedBytes + byteCount) - borrowedBytes;
-    if (usedBytes + byteCount > maxBytes
-        || (lackingBytes > 0 && !lender.tryBorrowBytes(lackingBytes))) {
+    if (usedBytes + byteCount > maxBytes) {
+      return false;
+    }
+    if (lackingBytes > 0 && !lender.tryBorrowBytes(lackingBytes)) {
+      isContended = true;
       return false;
     }
     borrowedBytes += Math.max(0, lackingBytes);
     usedBytes += byteCount;
+    maxStepBytes = Math.max(maxStepBytes, byteCount);
     return true;
   }
 
@@ -126,11 +172,22 @@ final class CompactionMemory {
     if (taskCount == 0) {
       returnUnusedBytes();
     }
+    if (!waitingSteps.isEmpty()) {
+      loop.execute(this::startSteps);
+    }
+  }
+
+  private synchronized void endRetention() {
+    isContended = false;
+    maxStepBytes = 0;
+    returnUnusedBytes();
   }
 
   private void returnUnusedBytes() {
-    lender.returnBytes(borrowedBytes - roundUpLoan(usedBytes));
-    borrowedBytes = roundUpLoan(usedBytes);
+    long retainedBytes = roundUpLoan(Math.max(usedBytes, isContended ? maxStepBytes : 0));
+    long unusedBytes = Math.max(0, borrowedBytes - retainedBytes);
+    lender.returnBytes(unusedBytes);
+    borrowedBytes -= unusedBytes;
   }
 
   private static long roundUpLoan(long byteCount) {

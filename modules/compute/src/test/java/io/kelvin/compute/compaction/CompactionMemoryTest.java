@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.kelvin.executor.partial.AccumulatorPool;
 import io.kelvin.fakes.FakeLoop;
+import io.kelvin.protocol.CompactionMethods;
 import io.kelvin.protocol.MemoryBudget;
 import io.kelvin.protocol.proto.PlanUsage;
 import java.nio.file.Path;
@@ -41,7 +42,50 @@ final class CompactionMemoryTest {
     assertEquals(true, runStep().resultNow());
 
     memory.endTask();
+    loop.runFor(CompactionMethods.LOAN_RETENTION_MILLIS + 1);
     assertTrue(pool.tryBorrowBytes(STEP_BYTES));
+  }
+
+  @Test
+  void retainsOneStepsMemoryFromTaskToTaskBesideQueries() {
+    assertTrue(pool.tryBorrowBytes(BUDGET.getAccumulatorBytes() - STEP_BYTES));
+    for (int taskIndex = 0; taskIndex < 3; taskIndex++) {
+      memory.beginTask();
+      CompletableFuture<Boolean> work = new CompletableFuture<>();
+      var _ = memory.runWithMemory(STEP_BYTES, new TaskState(), () -> work);
+      CompletableFuture<?> secondStep = runStep();
+      assertFalse(secondStep.isDone());
+      assertEquals(0, memory.addUsage(PlanUsage.getDefaultInstance()).getAwaitedBytes());
+
+      work.complete(true);
+      loop.runFor(1);
+      assertEquals(true, secondStep.resultNow());
+      memory.endTask();
+      loop.runFor(CompactionMethods.LOAN_RETENTION_MILLIS - 1);
+      assertFalse(pool.tryBorrowBytes(1));
+    }
+  }
+
+  @Test
+  void retainsNothingWithoutContention() {
+    memory.beginTask();
+    assertEquals(true, runStep().resultNow());
+    memory.endTask();
+    assertEquals(0, pool.getReservedBytes());
+  }
+
+  @Test
+  void failsAWaitingStepOfACancelledTaskAndStartsTheNext() {
+    assertTrue(pool.tryBorrowBytes(BUDGET.getAccumulatorBytes() - STEP_BYTES));
+    memory.beginTask();
+    TaskState task = new TaskState();
+    CompletableFuture<?> largeStep =
+        memory.runWithMemory(2 * STEP_BYTES, task, () -> CompletableFuture.completedFuture(true));
+    CompletableFuture<?> nextStep = runStep();
+    task.cancel();
+    loop.runFor(1_000);
+    assertTrue(largeStep.isCompletedExceptionally());
+    assertEquals(true, nextStep.resultNow());
   }
 
   @Test

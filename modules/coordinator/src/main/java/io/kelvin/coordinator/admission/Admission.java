@@ -110,6 +110,7 @@ public final class Admission {
   private final Map<Long, Waiter> waiters = new LinkedHashMap<>();
   private final Map<Long, RunningQuery> runningQueries = new LinkedHashMap<>();
   private List<Long> preemptedQueryIds = List.of();
+  private boolean isQueryBlockedByLoans;
   private ToIntFunction<String> maxRunningCounts = _ -> Integer.MAX_VALUE;
 
   public Admission(EventLoop loop, ComputeNodes computeNodes) {
@@ -214,6 +215,11 @@ public final class Admission {
     return !waiters.isEmpty();
   }
 
+  /** Returns whether the loans to plans and compaction leave a query no room on any node. */
+  public boolean isQueryBlockedByLoans() {
+    return isQueryBlockedByLoans;
+  }
+
   /** Returns null unless the query waits for memory. */
   public @Nullable QueueStatus getQueueStatus(long queryId) {
     Waiter waiter = waiters.get(queryId);
@@ -223,6 +229,7 @@ public final class Admission {
   /** Makes every grant that is possible now. Call it periodically too, since deadlines pass. */
   public void scheduleQueue() {
     preemptedQueryIds = List.of();
+    isQueryBlockedByLoans = false;
     if (waiters.isEmpty() || !computeNodes.isComputeViewComplete()) {
       return;
     }
@@ -299,6 +306,7 @@ public final class Admission {
         continue;
       }
       if (!pool.hasRoomBesidePlans(request)) {
+        isQueryBlockedByLoans = true;
         waiter.status =
             new QueueStatus(++position, "waiting for memory that the plans of other queries hold");
         continue;
@@ -406,7 +414,10 @@ public final class Admission {
     Map<String, Integer> queryCounts = new HashMap<>();
     runningQueries.values().forEach(query -> queryCounts.merge(query.user(), 1, Integer::sum));
     sorted.forEach(waiter -> waiter.turn = queryCounts.merge(waiter.user, 1, Integer::sum) - 1);
-    sorted.sort(Comparator.comparingInt(waiter -> waiter.turn));
+    // A victim that came first would take back the memory that it has yielded.
+    sorted.sort(
+        Comparator.comparing((Waiter waiter) -> !waiter.hasPreempted)
+            .thenComparingInt(waiter -> waiter.turn));
     return sorted;
   }
 

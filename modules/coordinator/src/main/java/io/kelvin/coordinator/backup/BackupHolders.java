@@ -6,6 +6,7 @@ import io.kelvin.coordinator.membership.Permission;
 import io.kelvin.coordinator.placement.PlacementPolicy;
 import io.kelvin.coordinator.term.LeaderOptions;
 import io.kelvin.coordinator.term.LeaderTerm;
+import io.kelvin.core.Backoff;
 import io.kelvin.protocol.Separation;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -22,8 +23,7 @@ final class BackupHolders {
   private static final int HOLDER_COUNT = LeaderOptions.MIN_REPLICA_COUNT + 1;
 
   private static final long SLOW_WRITE_MILLIS = 2_000;
-  private static final long FIRST_RETRY_MILLIS = 1_000;
-  private static final int MAX_RETRY_DOUBLING_COUNT = 8;
+  private static final Backoff BACKOFF = new Backoff(1_000, 256_000);
 
   private record Failure(long incarnation, int count, long retryMillis) {}
 
@@ -125,7 +125,7 @@ final class BackupHolders {
     if (holders.contains(holder) && !term.hasEnded() && !holder.hasRestarted()) {
       LOG.warn("node {} cannot take the catalog's backup: {}", node.getId(), reason);
       int count = countFailures(node);
-      long delayMillis = FIRST_RETRY_MILLIS << Math.min(count, MAX_RETRY_DOUBLING_COUNT);
+      long delayMillis = BACKOFF.getDelayMillis(count + 1);
       failuresByNodeId.put(
           node.getId(),
           new Failure(node.getIncarnation(), count + 1, term.getMillis() + delayMillis));

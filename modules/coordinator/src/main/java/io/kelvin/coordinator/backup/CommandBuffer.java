@@ -60,6 +60,12 @@ public final class CommandBuffer implements ReplicatedState<Command, CommandResu
   }
 
   @Override
+  public void discardState() {
+    catalog.discardState();
+    dropEntries(Long.MAX_VALUE);
+  }
+
+  @Override
   public Runnable readSnapshot(InputStream input) throws IOException {
     Runnable replaceState = catalog.readSnapshot(input);
     return () -> {

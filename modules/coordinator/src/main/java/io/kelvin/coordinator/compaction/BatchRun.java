@@ -111,6 +111,10 @@ final class BatchRun {
     return files;
   }
 
+  boolean isRebuild() {
+    return !replacedBlobIds.isEmpty();
+  }
+
   long getInputBytes() {
     return InputFile.sumLengths(files);
   }
@@ -278,9 +282,9 @@ final class BatchRun {
   }
 
   private List<Long> listInputBlobIds() {
-    return replacedBlobIds.isEmpty()
-        ? inputs.stream().map(CompactionInput::getBlobId).toList()
-        : List.copyOf(replacedBlobIds);
+    return isRebuild()
+        ? List.copyOf(replacedBlobIds)
+        : inputs.stream().map(CompactionInput::getBlobId).toList();
   }
 
   private CompletableFuture<Void> submitSwap() {

@@ -127,8 +127,16 @@ public final class Compaction {
           context
               .rollbackCheck()
               .awaitClearance(ErrorCode.UNAVAILABLE)
-              .thenRun(() -> datasets.forEach(name -> getCompactor(name).rebuildLostSegments())),
+              .thenRun(() -> datasets.forEach(this::handleLostSegments)),
           "rebuilding lost segments");
+    }
+  }
+
+  private void handleLostSegments(String dataset) {
+    getCompactor(dataset).rebuildLostSegments();
+    if (new SwapHealth(term, context.replicaSets(), dataset).hasUnrecoverableSegment()) {
+      List.copyOf(compactorsByDataset.values())
+          .forEach(compactor -> compactor.failWaitingPass(dataset));
     }
   }
 

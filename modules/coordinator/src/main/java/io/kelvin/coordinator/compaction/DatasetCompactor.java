@@ -9,8 +9,10 @@ import io.kelvin.protocol.proto.FileLayout;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -43,6 +45,7 @@ final class DatasetCompactor {
   private final Deque<List<InputFile>> pendingBatches = new ArrayDeque<>();
   private final List<BatchRun> runningBatches = new ArrayList<>();
   private final Set<Long> unreadableBlobIds = new HashSet<>();
+  private final Map<Long, FileScan.OversizedFile> oversizedFiles = new HashMap<>();
   private @Nullable Request request;
   private @Nullable String waitingReason;
   private boolean isScanning;
@@ -52,7 +55,7 @@ final class DatasetCompactor {
   private int rebuildCount;
   private long nextRebuildMillis = Long.MIN_VALUE;
 
-  /** Halves after a batch that was too large for a node or a command, and recovers slowly. */
+  /** Halves after a batch that was too large for a compute node's disk, and recovers slowly. */
   private double maxBatchBytes = Double.POSITIVE_INFINITY;
 
   DatasetCompactor(CompactionContext context, String dataset) {
@@ -110,6 +113,20 @@ final class DatasetCompactor {
     }
   }
 
+  /**
+   * Fails the pass if it waits for the space that a lost segment of {@code damagedDataset} holds.
+   */
+  void failWaitingPass(String damagedDataset) {
+    if (runningBatches.isEmpty() && !pendingBatches.isEmpty() && waitingReason != null) {
+      pendingBatches.clear();
+      failPass(
+          new KelvinException(
+              ErrorCode.DATA_UNAVAILABLE,
+              "a new segment of dataset %s and one of its inputs have no readable replica, and its other inputs hold the space of compaction; start their nodes, or ingest or delete its tiles"
+                  .formatted(damagedDataset)));
+    }
+  }
+
   /** Starts what can start now. */
   void advance() {
     while (!pendingBatches.isEmpty() && runningBatches.size() < MAX_RUNNING_BATCH_COUNT) {
@@ -164,7 +181,9 @@ final class DatasetCompactor {
     hasPassFailed = false;
     Request served = request;
     long maxVersion = served == null ? Long.MAX_VALUE : served.maxVersion();
-    FileScan scan = new FileScan(context, dataset, maxVersion, unreadableBlobIds);
+    long maxMemoryBytes = context.slots().getMaxMemoryBytes();
+    oversizedFiles.values().removeIf(file -> file.maxMemoryBytes() < maxMemoryBytes);
+    FileScan scan = new FileScan(context, dataset, maxVersion, unreadableBlobIds, oversizedFiles);
     context
         .rollbackCheck()
         .awaitClearance(ErrorCode.UNAVAILABLE)
@@ -176,7 +195,7 @@ final class DatasetCompactor {
               if (failure != null) {
                 failPass(KelvinException.from(failure));
               } else if (pendingBatches.isEmpty()) {
-                finishPasses(served, scan.describeSkippedFiles());
+                finishPasses(served, scan);
               } else {
                 advance();
               }
@@ -202,8 +221,9 @@ final class DatasetCompactor {
   }
 
   /** Follows a scan that has found no batch. */
-  private void finishPasses(@Nullable Request served, Optional<String> skippedFiles) {
+  private void finishPasses(@Nullable Request served, FileScan scan) {
     unreadableBlobIds.clear();
+    Optional<String> skippedFiles = scan.describeSkippedFiles();
     if (skippedFiles.isPresent()) {
       failPass(new KelvinException(ErrorCode.DATA_UNAVAILABLE, skippedFiles.get()));
       return;
@@ -215,7 +235,13 @@ final class DatasetCompactor {
       delayNextScan();
       request = null;
       if (current != null) {
-        current.completion().complete(null);
+        scan.describeOversizedFiles()
+            .ifPresentOrElse(
+                message ->
+                    current
+                        .completion()
+                        .completeExceptionally(new KelvinException(ErrorCode.TOO_LARGE, message)),
+                () -> current.completion().complete(null));
       }
     }
   }
@@ -256,21 +282,33 @@ final class DatasetCompactor {
       return;
     }
     ErrorCode code = error.getCode();
-    boolean isSplittable = batch.getFiles().size() > 1;
-    if (code == ErrorCode.TOO_LARGE && isSplittable) {
-      maxBatchBytes = batch.getInputBytes() / 2.0;
-    } else if (code == ErrorCode.DISK_FULL) {
+    if (code == ErrorCode.TOO_LARGE && !batch.isRebuild()) {
+      bisectBatch(batch.getFiles(), error);
+      return;
+    }
+    if (code == ErrorCode.DISK_FULL) {
       maxBatchBytes =
           Math.max(
               batch.getInputBytes() / 2.0, (double) context.getOptions().shape().getSegmentBytes());
     }
     // An error of this batch's files must not keep the other batches from ever running.
-    if (code != ErrorCode.INTERNAL
-        && code != ErrorCode.CORRUPT_DATA
-        && (code != ErrorCode.TOO_LARGE || isSplittable)) {
+    if (code != ErrorCode.INTERNAL && code != ErrorCode.CORRUPT_DATA) {
       pendingBatches.clear();
     }
     failPass(error);
+  }
+
+  /** Isolates a file that no node can hold, and leaves the others in a few large batches. */
+  private void bisectBatch(List<InputFile> files, KelvinException error) {
+    if (files.size() > 1) {
+      pendingBatches.addFirst(files.subList(files.size() / 2, files.size()));
+      pendingBatches.addFirst(files.subList(0, files.size() / 2));
+    } else {
+      LOG.warn("compaction of dataset {} skips a file: {}", dataset, error.getMessage());
+      oversizedFiles.put(
+          files.getFirst().blobId(),
+          new FileScan.OversizedFile(context.slots().getMaxMemoryBytes(), error.getMessage()));
+    }
   }
 
   private void failPass(KelvinException error) {

@@ -1,5 +1,6 @@
 package io.kelvin.coordinator.compaction;
 
+import io.kelvin.catalog.Catalog;
 import io.kelvin.coordinator.membership.Permission;
 import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.core.Json;
@@ -8,6 +9,7 @@ import io.kelvin.protocol.proto.TileRecord;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -22,19 +24,33 @@ final class FileScan {
   private static final int TILE_PAGE_LENGTH = 1024;
   private static final int SEGMENT_PAGE_LENGTH = 128;
 
+  /**
+   * A file that is too large for a task even alone.
+   *
+   * @param maxMemoryBytes the largest node.memory of the compute nodes at that time
+   */
+  record OversizedFile(long maxMemoryBytes, String reason) {}
+
   private final CompactionContext context;
   private final LeaderTerm term;
   private final String dataset;
   private final long maxVersion;
   private final Set<Long> unreadableBlobIds;
+  private final Map<Long, OversizedFile> oversizedFiles;
+  private final List<String> oversizedDescriptions = new ArrayList<>();
   private final List<InputFile> files = new ArrayList<>();
   private final Set<Long> periods = new HashSet<>();
   private int skippedCount;
   private String firstSkippedName = "";
 
-  /** Leaves out the tiles above {@code maxVersion}, and skips {@code unreadableBlobIds}. */
+  /** Leaves out the tiles above {@code maxVersion}, and skips the files with the given blob ids. */
   FileScan(
-      CompactionContext context, String dataset, long maxVersion, Set<Long> unreadableBlobIds) {
+      CompactionContext context,
+      String dataset,
+      long maxVersion,
+      Set<Long> unreadableBlobIds,
+      Map<Long, OversizedFile> oversizedFiles) {
+    this.oversizedFiles = oversizedFiles;
     this.context = context;
     term = context.term();
     this.dataset = dataset;
@@ -57,6 +73,16 @@ final class FileScan {
                 .formatted(skippedCount, Json.describe(firstSkippedName)));
   }
 
+  /** Describes the files that need compaction and that no compute node can hold, if any. */
+  Optional<String> describeOversizedFiles() {
+    return oversizedDescriptions.stream()
+        .findFirst()
+        .map(
+            first ->
+                "%d files are too large for every compute node; the first is %s"
+                    .formatted(oversizedDescriptions.size(), first));
+  }
+
   private void scanTiles(long afterVersion, CompletableFuture<List<InputFile>> result) {
     List<TileRecord> page =
         term.getCatalog().listUncompactedTiles(dataset, afterVersion, TILE_PAGE_LENGTH);
@@ -64,7 +90,7 @@ final class FileScan {
       if (tile.getVersion() > maxVersion) {
         break;
       }
-      if (isReadable(tile) && !term.getCatalog().isUnclassified(tile.getBlobId())) {
+      if (isUsable(tile) && !term.getCatalog().isUnclassified(tile.getBlobId())) {
         files.add(InputFile.of(tile));
         periods.add(files.getLast().getPeriod(context.getOptions().periodMillis()));
       } else {
@@ -84,24 +110,28 @@ final class FileScan {
   }
 
   private void scanSegments(long afterBlobId, CompletableFuture<List<InputFile>> result) {
-    List<SegmentRecord> page =
-        term.getCatalog().listSegments(dataset, afterBlobId, SEGMENT_PAGE_LENGTH);
-    for (SegmentRecord segment : page) {
+    long periodMillis = context.getOptions().periodMillis();
+    Catalog.SegmentPage page =
+        term.getCatalog()
+            .findSegments(
+                dataset,
+                afterBlobId,
+                timeMillis -> periods.contains(Math.floorDiv(timeMillis, periodMillis)),
+                SEGMENT_PAGE_LENGTH);
+    for (SegmentRecord segment : page.segments()) {
       InputFile file = InputFile.of(segment);
-      if (file.hasPurgedMembers()
-          || periods.contains(file.getPeriod(context.getOptions().periodMillis()))) {
-        TileRecord record = term.getCatalog().findTile(file.blobId()).orElseThrow();
-        if (isReadable(record)) {
-          files.add(file);
-        } else if (file.hasPurgedMembers()) {
-          skipFile(record);
-        }
+      TileRecord record = term.getCatalog().findTile(file.blobId()).orElseThrow();
+      if (isUsable(record)) {
+        files.add(file);
+      } else if (file.hasPurgedMembers()) {
+        skipFile(record);
       }
     }
-    if (page.isEmpty() || files.size() >= MAX_FILE_COUNT) {
+    Long lastBlobId = page.lastBlobId();
+    if (lastBlobId == null || files.size() >= MAX_FILE_COUNT) {
       result.complete(files);
     } else {
-      schedulePage(result, () -> scanSegments(page.getLast().getContent().getBlobId(), result));
+      schedulePage(result, () -> scanSegments(lastBlobId, result));
     }
   }
 
@@ -115,13 +145,17 @@ final class FileScan {
             });
   }
 
-  private boolean isReadable(TileRecord file) {
+  private boolean isUsable(TileRecord file) {
     return !unreadableBlobIds.contains(file.getBlobId())
+        && !oversizedFiles.containsKey(file.getBlobId())
         && !context.replicaSets().getReplicas(file, Permission.READ).isEmpty();
   }
 
   private void skipFile(TileRecord file) {
-    if (skippedCount++ == 0) {
+    OversizedFile oversized = oversizedFiles.get(file.getBlobId());
+    if (oversized != null) {
+      oversizedDescriptions.add(Json.describe(file.getTileId()) + ": " + oversized.reason());
+    } else if (skippedCount++ == 0) {
       firstSkippedName = file.getTileId();
     }
   }

@@ -11,8 +11,14 @@ import java.util.Optional;
  * Bytes are those of one replica.
  */
 final class SpaceBudget {
-  /** The limit is this share of the stored bytes, or of the free ones. */
-  private static final int LIMIT_DIVISOR = 10;
+  /**
+   * The limit is this share of the stored bytes. It keeps their peak below 1.1 times even if the
+   * segments are 2% larger than their inputs.
+   */
+  private static final double STORED_SHARE = 0.075;
+
+  /** Or this share of the free bytes, up to compaction_spare_bytes. */
+  private static final int SPARE_DIVISOR = 10;
 
   /** Ingest and repair keep the rest of the free space. */
   private static final int FREE_BYTES_DIVISOR = 2;
@@ -82,10 +88,11 @@ final class SpaceBudget {
   }
 
   private long getLimitBytes() {
-    long storedShare = (placement.getStoredBytes() - getUnreleasedBytes()) / LIMIT_DIVISOR;
+    long storedShare =
+        (long) (STORED_SHARE * (double) (placement.getStoredBytes() - getUnreleasedBytes()));
     long spareShare =
         Math.min(
-            term.getOptions().compaction().spareBytes(), placement.getFreeBytes() / LIMIT_DIVISOR);
+            term.getOptions().compaction().spareBytes(), placement.getFreeBytes() / SPARE_DIVISOR);
     return Math.max(1, Math.max(storedShare, spareShare));
   }
 

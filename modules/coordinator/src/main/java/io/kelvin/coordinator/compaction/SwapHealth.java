@@ -83,6 +83,11 @@ public final class SwapHealth {
         .findFirst();
   }
 
+  /** Returns whether a lost segment that cannot be built again keeps inputs from their release. */
+  boolean hasUnrecoverableSegment() {
+    return swaps.stream().anyMatch(swap -> hasSegmentBelow(swap, 1) && planRebuild(swap).isEmpty());
+  }
+
   /**
    * Includes each later swap that has rewritten an output, and each earlier one that has written a
    * lost input. The files between the included swaps are neither read nor replaced.

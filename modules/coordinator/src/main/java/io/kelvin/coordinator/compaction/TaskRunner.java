@@ -46,7 +46,7 @@ final class TaskRunner {
 
   /** Returns the result of the first attempt that succeeds, or the error of the last one. */
   CompletableFuture<CompactionTaskResult> runTask(RequestFactory createRequest) {
-    return runAttempts(createRequest, 1);
+    return new Task(createRequest).runAttempts();
   }
 
   /** Fails every task. No request is created afterwards. */
@@ -70,48 +70,76 @@ final class TaskRunner {
     return unreadableBlobIds;
   }
 
-  private CompletableFuture<CompactionTaskResult> runAttempts(
-      RequestFactory createRequest, int attempt) {
-    return acquireSlot()
-        .thenComposeAsync(node -> runOnNode(node, createRequest), term.getLoop())
-        .handle(
-            (result, failure) -> {
-              if (failure != null) {
-                return retryTask(createRequest, attempt, KelvinException.from(failure), List.of());
-              }
-              if (result.getErrorCode().isEmpty()) {
-                return CompletableFuture.completedFuture(result);
-              }
-              failedTargetAddresses.addAll(result.getFailedTargetAddressesList());
-              KelvinException error =
-                  new KelvinException(
-                      ErrorCode.fromWireName(result.getErrorCode()), result.getErrorMessage());
-              return retryTask(createRequest, attempt, error, result.getUnreadableBlobIdsList());
-            })
-        .thenCompose(result -> result);
+  private final class Task {
+    private final RequestFactory createRequest;
+    private int attemptCount;
+    private long lastMemoryBytes;
+
+    /** Exceeds the node.memory of each node on which an attempt has failed with TOO_LARGE. */
+    private long minMemoryBytes;
+
+    Task(RequestFactory createRequest) {
+      this.createRequest = createRequest;
+    }
+
+    CompletableFuture<CompactionTaskResult> runAttempts() {
+      attemptCount++;
+      return acquireSlot(minMemoryBytes)
+          .thenComposeAsync(
+              node -> {
+                lastMemoryBytes = node.getMemoryBudgetBytes();
+                return runOnNode(node, createRequest);
+              },
+              term.getLoop())
+          .handle(
+              (result, failure) ->
+                  failure == null
+                      ? acceptResult(result)
+                      : retryTask(KelvinException.from(failure), List.of()))
+          .thenCompose(result -> result);
+    }
+
+    private CompletableFuture<CompactionTaskResult> acceptResult(CompactionTaskResult result) {
+      if (result.getErrorCode().isEmpty()) {
+        return CompletableFuture.completedFuture(result);
+      }
+      failedTargetAddresses.addAll(result.getFailedTargetAddressesList());
+      KelvinException error =
+          new KelvinException(
+              ErrorCode.fromWireName(result.getErrorCode()), result.getErrorMessage());
+      if (error.getCode() == ErrorCode.TOO_LARGE) {
+        minMemoryBytes = lastMemoryBytes + 1;
+        if (minMemoryBytes > slots.getMaxMemoryBytes()) {
+          throw error;
+        }
+      }
+      return retryTask(error, result.getUnreadableBlobIdsList());
+    }
+
+    private CompletableFuture<CompactionTaskResult> retryTask(
+        KelvinException error, List<Long> unreadableIds) {
+      if (isCancelled || term.hasEnded()) {
+        throw error;
+      }
+      if (attemptCount
+          >= (unreadableIds.isEmpty() ? MAX_ATTEMPT_COUNT : MAX_UNREADABLE_ATTEMPT_COUNT)) {
+        unreadableBlobIds.addAll(unreadableIds);
+        throw error;
+      }
+      LOG.info("attempt {} of a compaction task failed: {}", attemptCount, error.getMessage());
+      CompletableFuture<Void> delay = new CompletableFuture<>();
+      term.getLoop()
+          .schedule(
+              BACKOFF.getDelayMillis(attemptCount, term.getRandom()), () -> delay.complete(null));
+      return delay.thenCompose(_ -> runAttempts());
+    }
   }
 
-  private CompletableFuture<CompactionTaskResult> retryTask(
-      RequestFactory createRequest, int attempt, KelvinException error, List<Long> unreadableIds) {
-    if (isCancelled || term.hasEnded()) {
-      throw error;
-    }
-    if (attempt >= (unreadableIds.isEmpty() ? MAX_ATTEMPT_COUNT : MAX_UNREADABLE_ATTEMPT_COUNT)) {
-      unreadableBlobIds.addAll(unreadableIds);
-      throw error;
-    }
-    LOG.info("attempt {} of a compaction task failed: {}", attempt, error.getMessage());
-    CompletableFuture<Void> delay = new CompletableFuture<>();
-    term.getLoop()
-        .schedule(BACKOFF.getDelayMillis(attempt, term.getRandom()), () -> delay.complete(null));
-    return delay.thenCompose(_ -> runAttempts(createRequest, attempt + 1));
-  }
-
-  private CompletableFuture<NodeInfo> acquireSlot() {
+  private CompletableFuture<NodeInfo> acquireSlot(long minMemoryBytes) {
     if (isCancelled) {
       return CompletableFuture.failedFuture(createCancellation());
     }
-    CompletableFuture<NodeInfo> slot = slots.acquireSlot();
+    CompletableFuture<NodeInfo> slot = slots.acquireSlot(minMemoryBytes);
     awaitedSlots.removeIf(CompletableFuture::isDone);
     awaitedSlots.add(slot);
     return slot;
@@ -143,7 +171,9 @@ final class TaskRunner {
   }
 
   private static boolean isNodeAtFault(CompactionTaskResult result) {
-    return !result.getErrorCode().isEmpty() && result.getFailedTargetAddressesCount() == 0;
+    return !result.getErrorCode().isEmpty()
+        && result.getFailedTargetAddressesCount() == 0
+        && ErrorCode.fromWireName(result.getErrorCode()) != ErrorCode.TOO_LARGE;
   }
 
   private static KelvinException createCancellation() {

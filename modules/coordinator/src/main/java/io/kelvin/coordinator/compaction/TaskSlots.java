@@ -5,8 +5,11 @@ import io.kelvin.coordinator.membership.Membership;
 import io.kelvin.coordinator.membership.Node;
 import io.kelvin.coordinator.membership.Permission;
 import io.kelvin.coordinator.term.LeaderTerm;
+import io.kelvin.protocol.CompactionMethods;
 import io.kelvin.protocol.proto.NodeInfo;
+import io.kelvin.protocol.proto.PlanUsage;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
@@ -15,7 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
-/** Gives compaction tasks their compute nodes, in order of arrival and behind queries. */
+/** Gives compaction tasks their compute nodes, in order of arrival. */
 final class TaskSlots {
   private static final int MAX_SLOTS_PER_NODE = 4;
   private static final int CORES_PER_SLOT = 2;
@@ -25,18 +28,21 @@ final class TaskSlots {
   private static final int OVERLOAD_NODE_DIVISOR = 4;
 
   /**
-   * While queries wait for memory, a node gets no task for this long after its last one. Its
-   * heartbeat meanwhile offers them that task's memory.
+   * While a query or a plan needs the memory that a node retains for compaction, the node gets no
+   * task for this long after its last one. Its heartbeat meanwhile offers that memory.
    */
-  private static final long OVERLOAD_PAUSE_MILLIS = 1_000;
+  private static final long PAUSE_MILLIS = CompactionMethods.LOAN_RETENTION_MILLIS + 1_000;
 
   /** For this long after a task has failed on a node, it gets one only if no other node exists. */
   private static final long FAILURE_PENALTY_MILLIS = 30_000;
 
+  /** A task that needs a node.memory of {@code minMemoryBytes}, if any node has that. */
+  private record Waiter(long minMemoryBytes, CompletableFuture<NodeInfo> node) {}
+
   private final LeaderTerm term;
   private final Membership membership;
   private final Admission admission;
-  private final Deque<CompletableFuture<NodeInfo>> waiters = new ArrayDeque<>();
+  private final Deque<Waiter> waiters = new ArrayDeque<>();
   private final Map<String, Integer> taskCountsByNodeId = new HashMap<>();
   private final Map<String, Long> penaltyEndsByNodeId = new HashMap<>();
   private final Map<String, Long> pauseEndsByNodeId = new HashMap<>();
@@ -48,17 +54,22 @@ final class TaskSlots {
   }
 
   /** Completes with a node that the caller must release. Failing the future ends the wait. */
-  CompletableFuture<NodeInfo> acquireSlot() {
-    CompletableFuture<NodeInfo> waiter = new CompletableFuture<>();
+  CompletableFuture<NodeInfo> acquireSlot(long minMemoryBytes) {
+    Waiter waiter = new Waiter(minMemoryBytes, new CompletableFuture<>());
     waiters.add(waiter);
     assignSlots();
-    return waiter;
+    return waiter.node();
+  }
+
+  /** Returns the largest node.memory of the nodes that take tasks, or 0 without any. */
+  long getMaxMemoryBytes() {
+    return listNodes().stream().mapToLong(TaskSlots::getMemoryBytes).max().orElse(0);
   }
 
   void releaseSlot(NodeInfo node) {
     taskCountsByNodeId.computeIfPresent(
         node.getNodeId(), (_, count) -> count == 1 ? null : count - 1);
-    pauseEndsByNodeId.put(node.getNodeId(), term.getMillis() + OVERLOAD_PAUSE_MILLIS);
+    pauseEndsByNodeId.put(node.getNodeId(), term.getMillis() + PAUSE_MILLIS);
     assignSlots();
   }
 
@@ -79,13 +90,13 @@ final class TaskSlots {
   void assignSlots() {
     penaltyEndsByNodeId.values().removeIf(endMillis -> endMillis <= term.getMillis());
     pauseEndsByNodeId.values().removeIf(endMillis -> endMillis <= term.getMillis());
-    waiters.removeIf(CompletableFuture::isDone);
+    waiters.removeIf(waiter -> waiter.node().isDone());
     while (!waiters.isEmpty()) {
-      Optional<Node> node = chooseNode();
+      Optional<Node> node = chooseNode(waiters.getFirst().minMemoryBytes());
       if (node.isEmpty()) {
         return;
       }
-      CompletableFuture<NodeInfo> waiter = waiters.removeFirst();
+      CompletableFuture<NodeInfo> waiter = waiters.removeFirst().node();
       if (!waiter.isDone()) {
         taskCountsByNodeId.merge(node.get().getId(), 1, Integer::sum);
         waiter.complete(node.get().getInfo());
@@ -93,13 +104,18 @@ final class TaskSlots {
     }
   }
 
-  private Optional<Node> chooseNode() {
-    List<Node> nodes =
-        membership.getNodes(node -> !node.isStorage() && node.permits(Permission.SCHEDULE));
+  private List<Node> listNodes() {
+    return membership.getNodes(node -> !node.isStorage() && node.permits(Permission.SCHEDULE));
+  }
+
+  private Optional<Node> chooseNode(long minMemoryBytes) {
+    List<Node> nodes = new ArrayList<>(listNodes());
     if (admission.hasWaitingQueries()
         && taskCountsByNodeId.size() >= Math.ceilDiv(nodes.size(), OVERLOAD_NODE_DIVISOR)) {
       return Optional.empty();
     }
+    long requiredBytes = Math.min(minMemoryBytes, getMaxMemoryBytes());
+    nodes.removeIf(node -> getMemoryBytes(node) < requiredBytes);
     List<String> degradedIds = membership.getDegradedNodeIds();
     List<Node> healthyNodes =
         nodes.stream()
@@ -110,9 +126,26 @@ final class TaskSlots {
             .filter(node -> getTaskCount(node) < getSlotCount(node))
             .min(
                 Comparator.comparing((Node node) -> getPenaltyEnd(node).orElse(Long.MIN_VALUE))
+                    .thenComparing(node -> !hasIdleLoan(node))
                     .thenComparingInt(
                         node -> getTaskCount(node) + admission.getQueryCount(node.getId()))
                     .thenComparingLong(node -> -node.getHeartbeat().getFreeDiskBytes()));
+  }
+
+  /** The heartbeat can be from before the node obtained the bytes that its last task awaited. */
+  private boolean hasIdleLoan(Node node) {
+    PlanUsage usage = node.getHeartbeat().getPlanUsage();
+    return getTaskCount(node) == 0 && usage.getBorrowedBytes() + usage.getAwaitedBytes() > 0;
+  }
+
+  private boolean isPaused(Node node) {
+    return pauseEndsByNodeId.containsKey(node.getId())
+        && (admission.isQueryBlockedByLoans()
+            || node.getHeartbeat().getPlanUsage().getAwaitedBytes() > 0);
+  }
+
+  private static long getMemoryBytes(Node node) {
+    return node.getInfo().getMemoryBudgetBytes();
   }
 
   private Optional<Long> getPenaltyEnd(Node node) {
@@ -124,16 +157,16 @@ final class TaskSlots {
   }
 
   private int getSlotCount(Node node) {
-    if (admission.hasWaitingQueries()) {
-      return pauseEndsByNodeId.containsKey(node.getId()) ? 0 : 1;
+    if (isPaused(node)) {
+      return 0;
     }
-    if (admission.getQueryCount(node.getId()) > 0) {
+    if (admission.hasWaitingQueries() || admission.getQueryCount(node.getId()) > 0) {
       return 1;
     }
     long slotCount =
         Math.min(
             node.getInfo().getCoreCount() / CORES_PER_SLOT,
-            node.getInfo().getMemoryBudgetBytes() / BUDGET_BYTES_PER_SLOT);
+            getMemoryBytes(node) / BUDGET_BYTES_PER_SLOT);
     return Math.clamp(slotCount, 1, MAX_SLOTS_PER_NODE);
   }
 }

@@ -10,6 +10,7 @@ import io.kelvin.coordinator.query.QueryStatus;
 import io.kelvin.coordinator.query.QueryTable;
 import io.kelvin.coordinator.query.QueryTotals;
 import io.kelvin.coordinator.replication.ReplicaCensus;
+import io.kelvin.coordinator.term.CatalogCapacity;
 import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.protocol.proto.DiskQueueUsage;
 import io.kelvin.protocol.proto.FileLayout;
@@ -24,6 +25,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 
@@ -46,8 +48,10 @@ final class ClusterMetrics {
         "feature_level",
         "The feature level of this coordinator's catalog",
         environment.catalog().getFeatureLevel());
+    addCallMetrics(environment.transport().getReceivedCallCounts());
     if (coordinator.isLeader()) {
       addTileMetrics(coordinator.getServices());
+      addCatalogMetrics(CatalogCapacity.measure(coordinator.getServices().term()));
       addCompactionMetrics(coordinator.getServices().compaction().sumFileLayouts());
       addBackupMetrics(coordinator.getServices().backups().getStatus());
       addQueryMetrics(coordinator.getServices());
@@ -57,6 +61,21 @@ final class ClusterMetrics {
 
   List<MetricSnapshot> getSnapshots() {
     return snapshots;
+  }
+
+  private void addCallMetrics(Map<String, Long> countsByMethod) {
+    CounterSnapshot.Builder calls =
+        CounterSnapshot.builder()
+            .name("kelvin_coordinator_calls")
+            .help("Calls that this coordinator has received from other nodes");
+    countsByMethod.forEach(
+        (method, count) ->
+            calls.dataPoint(
+                CounterSnapshot.CounterDataPointSnapshot.builder()
+                    .labels(Labels.of("method", method))
+                    .value(count.doubleValue())
+                    .build()));
+    snapshots.add(calls.build());
   }
 
   private void addTileMetrics(LeaderServices leader) {
@@ -87,6 +106,17 @@ final class ClusterMetrics {
         "collection_enabled",
         "0 from a restore until enable-collection",
         leader.term().getCatalog().isCollectionEnabled() ? 1 : 0);
+  }
+
+  private void addCatalogMetrics(CatalogCapacity capacity) {
+    addGauge(
+        "catalog_heap_bytes",
+        "The estimated heap of the catalog's tiles and segments",
+        (double) capacity.usedBytes());
+    addGauge(
+        "catalog_heap_limit_bytes",
+        "The value of that estimate from which new tiles are refused",
+        (double) capacity.maxBytes());
   }
 
   private void addCompactionMetrics(FileLayout files) {

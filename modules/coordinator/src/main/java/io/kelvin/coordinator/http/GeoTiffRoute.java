@@ -7,6 +7,8 @@ import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
 import io.kelvin.export.VirtualGeoTiff;
+import io.kelvin.protocol.CoordinatorMemory;
+import io.kelvin.protocol.CoordinatorMemory.Share;
 import io.kelvin.result.ResultSchema;
 import io.kelvin.result.ZarrReader;
 import io.kelvin.result.ZarrStore;
@@ -36,12 +38,10 @@ final class GeoTiffRoute {
   static final String DIRECTORY_NAME = "arrays";
   private static final String EXTENSION = ".tif";
   private static final int PIECE_BYTES = 1 << 20;
-  private static final int CACHE_HEAP_DIVISOR = 32;
 
   /** A conversion holds the result's metadata, a chunk, a tile and a piece of the response. */
-  private static final long HEAP_BYTES_PER_CONVERSION = 64 << 20;
+  private static final long HEAP_BYTES_PER_CONVERSION = 8 << 20;
 
-  private static final int MAX_CONVERSION_COUNT = 16;
   private static final Executor VIRTUAL_THREADS = Thread::startVirtualThread;
 
   private record ChunkKey(String storePath, String metadataEtag, String key) {}
@@ -53,15 +53,16 @@ final class GeoTiffRoute {
   /** Decoded chunks: neighbouring tiles share them, and so do the bands of one tile. */
   private final Cache<ChunkKey, byte[]> chunks;
 
-  GeoTiffRoute(Forwarder forwarder, ResponseBudget responses, long heapBytes) {
+  GeoTiffRoute(Forwarder forwarder, ResponseBudget responses, CoordinatorMemory memory) {
     this.forwarder = forwarder;
     this.responses = responses;
     conversionPermits =
-        new ByteBudget(Math.clamp(heapBytes / HEAP_BYTES_PER_CONVERSION, 2, MAX_CONVERSION_COUNT));
+        new ByteBudget(
+            Math.max(2, memory.getBytes(Share.GEOTIFF_CONVERSIONS) / HEAP_BYTES_PER_CONVERSION));
     chunks =
         Caffeine.newBuilder()
             .executor(Runnable::run)
-            .maximumWeight(heapBytes / CACHE_HEAP_DIVISOR)
+            .maximumWeight(memory.getBytes(Share.GEOTIFF_CHUNKS))
             .weigher((ChunkKey key, byte[] chunk) -> chunk.length + 2 * key.toString().length())
             .build();
   }

@@ -9,6 +9,8 @@ import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
+import io.kelvin.protocol.CoordinatorMemory;
+import io.kelvin.protocol.CoordinatorMemory.Share;
 import io.kelvin.transport.http.HttpHandler;
 import io.kelvin.transport.http.HttpRequest;
 import io.kelvin.transport.http.HttpResponse;
@@ -23,8 +25,7 @@ import java.util.concurrent.Executor;
 /** Assembles the routes of one coordinator. docs/http-api.md describes them. */
 public final class HttpApi implements HttpHandler {
   private static final String FORWARDED_PATTERN = "/{path...}";
-  private static final int RESPONSE_HEAP_DIVISOR = 8;
-  private static final int QUEUED_WRITE_HEAP_DIVISOR = 32;
+
   private static final List<String> METHODS =
       List.of("GET", "POST", "PUT", "DELETE", "PATCH", "OPTIONS");
 
@@ -43,22 +44,22 @@ public final class HttpApi implements HttpHandler {
     Authenticator authenticator =
         new Authenticator(config.cluster().readAdminToken(), config.cluster().secret(), catalog);
     leaderRouter = new LeaderRouter(coordinator, authenticator);
-    long heapBytes = environment.options().heapBytes();
+    CoordinatorMemory memory = environment.options().getMemory();
     ResponseBudget responses =
         new ResponseBudget(
-            heapBytes / RESPONSE_HEAP_DIVISOR,
+            memory.getBytes(Share.RESPONSES),
             new ResponseFiles(
                 config.dataDirectory(),
                 config.dataDirectory().toFile()::getUsableSpace,
                 worker,
-                heapBytes / QUEUED_WRITE_HEAP_DIVISOR));
+                memory.getBytes(Share.RESPONSE_FILE_WRITES)));
     Forwarder forwarder =
         new Forwarder(config, coordinator, leaderRouter, authenticator, responses);
 
     new QueryRoutes(worker).addTo(leaderRouter);
     SliceMapRoute.addTo(leaderRouter, worker);
     new ResultRoutes(urls, worker).addTo(leaderRouter, authenticator);
-    new GeoTiffRoute(forwarder, responses, heapBytes).addTo(localRouter);
+    new GeoTiffRoute(forwarder, responses, memory).addTo(localRouter);
     DatasetRoutes.addTo(leaderRouter, urls);
     CompactionRoute.addTo(leaderRouter);
     LayoutRoutes.addTo(leaderRouter);

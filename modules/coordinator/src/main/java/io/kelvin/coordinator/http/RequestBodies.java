@@ -2,6 +2,8 @@ package io.kelvin.coordinator.http;
 
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
+import io.kelvin.protocol.CoordinatorMemory;
+import io.kelvin.protocol.CoordinatorMemory.Share;
 import io.kelvin.transport.ByteBudget;
 import io.kelvin.transport.EventLoop;
 import io.kelvin.transport.http.HttpRequest;
@@ -15,12 +17,13 @@ final class RequestBodies {
   private static final int MAX_UNCHARGED_BYTES = 8 << 10;
 
   /** A body is copied while it is collected, forwarded and parsed. */
-  private static final int HEAP_DIVISOR = 32;
+  private static final int COPY_COUNT = 3;
 
   /** A client that sends slowly must not keep its part of the budget. */
   private static final long READ_TIMEOUT_MILLIS = 30_000;
 
-  private final ByteBudget budget = new ByteBudget(Runtime.getRuntime().maxMemory() / HEAP_DIVISOR);
+  private final ByteBudget budget =
+      new ByteBudget(CoordinatorMemory.ofThisProcess().getBytes(Share.REQUEST_BODIES) / COPY_COUNT);
   private final EventLoop loop;
 
   RequestBodies(EventLoop loop) {

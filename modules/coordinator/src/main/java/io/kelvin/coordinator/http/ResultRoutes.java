@@ -12,6 +12,8 @@ import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
 import io.kelvin.core.Query;
 import io.kelvin.protocol.BlockLayouts;
+import io.kelvin.protocol.CoordinatorMemory;
+import io.kelvin.protocol.CoordinatorMemory.Share;
 import io.kelvin.protocol.QueryIds;
 import io.kelvin.protocol.QuerySpecs;
 import io.kelvin.protocol.StatsMessages;
@@ -50,8 +52,12 @@ final class ResultRoutes {
   private static final int MAX_CACHED_SCHEMA_COUNT = 32;
   private static final Pattern CHUNK_KEY = Pattern.compile(".+/c[./][0-9./]+");
 
-  /** A schema holds its query's text and mask, which take about four times the text's length. */
-  private static final long MAX_CACHED_TEXT_LENGTH = Runtime.getRuntime().maxMemory() / 128;
+  /**
+   * A schema holds its query's text and mask, which take about four times the text's length. The
+   * cache and the requests in progress each get this length.
+   */
+  private static final long MAX_CACHED_TEXT_LENGTH =
+      CoordinatorMemory.ofThisProcess().getBytes(Share.RESULT_SCHEMAS) / (2 * 4);
 
   private static final int MAX_UNCHARGED_TEXT_LENGTH = 4 << 10;
 

@@ -8,7 +8,6 @@ import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.BlobMethods;
-import io.kelvin.protocol.DriverMethods;
 import io.kelvin.protocol.PeerProber;
 import io.kelvin.protocol.proto.NodeAddresses;
 import io.kelvin.transport.Envelope;
@@ -47,12 +46,8 @@ final class ConnectivityMonitor {
   /** After this many consecutive failed echoes, a node is unreachable despite pings. */
   private static final int MAX_FAILED_ECHO_COUNT = 2;
 
-  /**
-   * The calls whose responses can queue up on the leader's link. Periodic calls would hide an MTU
-   * black hole.
-   */
-  private static final List<Method<?, ?>> TRANSFER_METHODS =
-      List.of(DriverMethods.READ_CHUNK, DriverMethods.PREVIEW_RESULT);
+  /** A padded echo that takes longer has waited in a queue of the link. */
+  private static final long IDLE_ECHO_MILLIS = 100;
 
   /** Returns those of the nodes that the receiver reaches. */
   private static final Method<NodeAddresses, NodeAddresses> PING_NODES =
@@ -61,13 +56,13 @@ final class ConnectivityMonitor {
   private final LeaderTerm.Environment environment;
   private final LeaderTerm term;
   private final Membership membership;
+  private final TransferProgress transfers;
   private final Map<Node, Integer> failedPingCounts = new HashMap<>();
   private final Map<Node, Integer> failedConnectCounts = new HashMap<>();
   private final Set<Node> pendingBulkProbeNodes = new HashSet<>();
   private final Map<Node, Integer> failedEchoCounts = new HashMap<>();
   private final Set<Node> pendingEchoNodes = new HashSet<>();
   private long lastRelayFailureCount;
-  private long lastTransferReadCount;
   private boolean hadPendingRelay;
   private long nextCheckMillis;
 
@@ -75,6 +70,7 @@ final class ConnectivityMonitor {
     this.environment = environment;
     term = leader.term();
     membership = leader.membership();
+    transfers = new TransferProgress(environment.transport(), term, membership);
     // The nodes first have to find the new leader.
     nextCheckMillis = term.getMillis() + 2 * membership.getDetector().getIntervalMillis();
   }
@@ -146,20 +142,15 @@ final class ConnectivityMonitor {
    * repeated for each node whose echo fails. Counts outlast a node's death, which such a stall can
    * cause.
    *
-   * <p>An echo also times out on a saturated link, whichever connection saturates it. The progress
-   * of any relayed read therefore resets all counts and defers the echoes.
+   * <p>An echo also times out on a saturated link, whichever connection saturates it. See {@link
+   * #countEchoFailure}.
    */
   private void probeLargePackets(PeerProber prober, List<Node> sample) {
     failedEchoCounts.keySet().retainAll(sample);
     List<Node> nodes = sample.stream().filter(Node::isLive).toList();
-    long readCount = getTransferReadCount();
-    boolean isTransferring = readCount != lastTransferReadCount;
-    boolean hasStalledRelay = hadPendingRelay && term.hasPendingRelay() && !isTransferring;
-    lastTransferReadCount = readCount;
+    List<Node> senders = transfers.listSenders(term.getMillis() - PING_INTERVAL_MILLIS);
+    boolean hasStalledRelay = hadPendingRelay && term.hasPendingRelay() && senders.isEmpty();
     hadPendingRelay = term.hasPendingRelay();
-    if (isTransferring) {
-      failedEchoCounts.replaceAll((_, _) -> 0);
-    }
     boolean hasStalledConnection =
         hasStalledRelay
             || nodes.stream()
@@ -168,35 +159,51 @@ final class ConnectivityMonitor {
       if (hasStalledConnection) {
         failedEchoCounts.putIfAbsent(node, 0);
       }
-      if (!isTransferring && failedEchoCounts.containsKey(node) && pendingEchoNodes.add(node)) {
+      if (senders.contains(node)) {
+        failedEchoCounts.replace(node, 0);
+      } else if (failedEchoCounts.containsKey(node) && pendingEchoNodes.add(node)) {
         sendEcho(prober, node);
       }
     }
   }
 
-  private long getTransferReadCount() {
-    return TRANSFER_METHODS.stream().mapToLong(environment.transport()::getBulkReadCount).sum();
-  }
-
-  /**
-   * A failure counts only if a simultaneous ping succeeds, which rules out a short partition, and
-   * no transfer progresses meanwhile.
-   */
+  /** A failure counts only if a simultaneous ping succeeds, which rules out a short partition. */
   private void sendEcho(PeerProber prober, Node node) {
-    long readCountAtSend = getTransferReadCount();
+    // Includes the time since the previous echo has failed.
+    long sinceMillis = term.getMillis() - 2 * PING_INTERVAL_MILLIS;
     CompletableFuture<Boolean> hasAnsweredPing =
         prober.probePeer(node.getAddress(), PING_TIMEOUT_MILLIS).exceptionally(_ -> false);
     prober
         .probePathMtu(node.getAddress(), BULK_PROBE_TIMEOUT_MILLIS)
-        .whenComplete(
-            (_, failure) -> {
-              pendingEchoNodes.remove(node);
-              if (failure == null) {
-                failedEchoCounts.remove(node);
-              } else if (getTransferReadCount() == readCountAtSend) {
-                failedEchoCounts.merge(node, hasAnsweredPing.getNow(false) ? 1 : 0, Integer::sum);
-              }
-            });
+        .thenRun(() -> failedEchoCounts.remove(node))
+        .exceptionallyCompose(
+            _ -> countEchoFailure(prober, node, sinceMillis, hasAnsweredPing.getNow(false)))
+        .thenRun(() -> pendingEchoNodes.remove(node));
+  }
+
+  /**
+   * If chunks have arrived since {@code sinceMillis}, the link may be saturated, which resets the
+   * count. It is not if they are from other nodes, whose connections still pass an echo promptly.
+   */
+  private CompletableFuture<Void> countEchoFailure(
+      PeerProber prober, Node node, long sinceMillis, boolean hasAnsweredPing) {
+    List<Node> senders = transfers.listSenders(sinceMillis);
+    CompletableFuture<Boolean> isLinkIdle =
+        CompletableFuture.completedFuture(!senders.contains(node));
+    for (Node sender : senders.contains(node) ? List.<Node>of() : drawSample(senders)) {
+      isLinkIdle =
+          isLinkIdle.thenCombine(
+              prober.probePathMtu(sender.getAddress(), IDLE_ECHO_MILLIS).exceptionally(_ -> false),
+              Boolean::logicalAnd);
+    }
+    return isLinkIdle.thenAccept(
+        isIdle -> {
+          if (isIdle) {
+            failedEchoCounts.merge(node, hasAnsweredPing ? 1 : 0, Integer::sum);
+          } else {
+            failedEchoCounts.replace(node, 0);
+          }
+        });
   }
 
   /**

@@ -8,7 +8,6 @@ import io.kelvin.consensus.ReplicatedLog;
 import io.kelvin.coordinator.backup.BackupOptions;
 import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.coordinator.term.RunningClock;
-import io.kelvin.coordinator.term.TokenIds;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.protocol.LeaderMethods;
 import io.kelvin.protocol.proto.GetCoordinatorsResponse;
@@ -98,7 +97,7 @@ public final class Coordinator implements ReplicatedLog.Listener {
         (leader, request) -> leader.queries().getRecovery().recoverSlice(request));
     register(
         LeaderMethods.CHECK_TICKET,
-        (leader, request) -> TokenIds.checkTicket(leader.term(), request));
+        (leader, request) -> leader.replication().getIngest().checkTicket(request));
     register(LeaderMethods.PLACE_TILE, LeaderServices::placeTile);
     register(LeaderMethods.COMMIT_UPLOAD, LeaderServices::commitUpload);
     register(

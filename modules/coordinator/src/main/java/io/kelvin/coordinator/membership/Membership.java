@@ -64,6 +64,8 @@ public final class Membership implements Admission.ComputeNodes {
   private final long startMillis;
   private long version;
   private long storageLatenessMillis;
+  private List<Node> liveStorageNodes = List.of();
+  private long liveStorageNodesVersion;
 
   public Membership(LeaderTerm term) {
     this.term = term;
@@ -227,9 +229,13 @@ public final class Membership implements Admission.ComputeNodes {
 
   /** Returns whether the node is draining, or has been dead for longer than a restart takes. */
   public boolean isLastinglyUnavailable(Node node) {
-    return node.isDraining()
-        || (node.state == Node.State.DEAD
-            && term.getMillis() - node.unavailableSinceMillis >= AbsenceTimeouts.RESTART_MILLIS);
+    return node.isDraining() || isLastinglyDead(node);
+  }
+
+  /** Returns whether the node has been dead for longer than a restart takes. */
+  public boolean isLastinglyDead(Node node) {
+    return node.state == Node.State.DEAD
+        && term.getMillis() - node.unavailableSinceMillis >= AbsenceTimeouts.RESTART_MILLIS;
   }
 
   /**
@@ -270,7 +276,11 @@ public final class Membership implements Admission.ComputeNodes {
 
   @Override
   public List<NodeInfo> getSchedulableComputeNodes() {
-    return getComputeNodeInfos(node -> node.permits(Permission.COUNT_COPY) && acceptsQueries(node));
+    return getComputeNodeInfos(this::isSchedulable);
+  }
+
+  private boolean isSchedulable(Node node) {
+    return acceptsQueries(node) && node.permits(Permission.COUNT_COPY);
   }
 
   /**
@@ -292,14 +302,22 @@ public final class Membership implements Admission.ComputeNodes {
     return 2 * nodeIds.size() <= computeNodes.size() ? nodeIds : List.of();
   }
 
-  /** Returns the storage nodes to probe. A sole compute node gets the work anyway, so has none. */
+  /**
+   * Returns the storage nodes to probe. A sole compute node gets the work anyway, so has none. Each
+   * heartbeat calls this, so it must not visit every node; see journal/observatory.md.
+   */
   public List<String> listStorageProbeAddresses(Node prober) {
-    if (prober.isStorage() || getSchedulableComputeNodes().size() < 2) {
+    if (prober.isStorage()
+        || nodesById.values().stream().filter(this::isSchedulable).limit(2).count() < 2) {
       return List.of();
     }
-    List<Node> storageNodes = getNodes(node -> node.isStorage() && node.isLive());
-    return IntStream.range(0, Math.min(MAX_STORAGE_PROBE_COUNT, storageNodes.size()))
-        .mapToObj(index -> storageNodes.get((prober.getNumber() + index) % storageNodes.size()))
+    if (liveStorageNodesVersion != version) {
+      liveStorageNodesVersion = version;
+      liveStorageNodes = getNodes(node -> node.isStorage() && node.isLive());
+    }
+    return IntStream.range(0, Math.min(MAX_STORAGE_PROBE_COUNT, liveStorageNodes.size()))
+        .mapToObj(
+            index -> liveStorageNodes.get((prober.getNumber() + index) % liveStorageNodes.size()))
         .map(Node::getAddress)
         .toList();
   }

@@ -50,6 +50,14 @@ final class FailureDomains {
       return Math.min(replicaCount, domainCount);
     }
 
+    /** Returns whether the two give equal counts for any set of the nodes of {@code earlier}. */
+    boolean extendsLevel(Level earlier, int replicaCount) {
+      int length = earlier.domainIds.length;
+      return getRequiredCount(replicaCount) == earlier.getRequiredCount(replicaCount)
+          && Arrays.equals(
+              domainIds, 0, Math.min(length, domainIds.length), earlier.domainIds, 0, length);
+    }
+
     /** Counts the distinct domains of {@code nodeNumbers}. */
     int countDomains(int[] nodeNumbers) {
       int count = 0;
@@ -112,6 +120,12 @@ final class FailureDomains {
     int[] nodeNumbers = new int[nodes.size() + 1];
     Arrays.setAll(nodeNumbers, i -> (i < nodes.size() ? nodes.get(i) : added).getNumber());
     return getSpread(nodeNumbers);
+  }
+
+  /** Returns whether any set of the nodes of {@code earlier} has the same spread in both. */
+  boolean extendsDomains(FailureDomains earlier) {
+    return hosts.extendsLevel(earlier.hosts, replicaCount)
+        && racks.extendsLevel(earlier.racks, replicaCount);
   }
 
   /** Returns the spread of replicas that are not misplaced. */

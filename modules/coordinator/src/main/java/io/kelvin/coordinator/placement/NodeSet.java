@@ -3,15 +3,33 @@ package io.kelvin.coordinator.placement;
 import io.kelvin.coordinator.membership.Node;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.List;
 
 /** An immutable set of nodes, to be intersected with replica sets, which are node numbers. */
 public final class NodeSet {
-  private final BitSet numbers = new BitSet();
+  private final BitSet numbers;
   private final int size;
 
   public NodeSet(Collection<Node> nodes) {
+    numbers = new BitSet();
     nodes.forEach(node -> numbers.set(node.getNumber()));
     size = numbers.cardinality();
+  }
+
+  private NodeSet(BitSet numbers) {
+    this.numbers = numbers;
+    size = numbers.cardinality();
+  }
+
+  /** Returns the nodes that are in exactly one set of some pair, which has equal indexes. */
+  static NodeSet findDifferences(List<NodeSet> first, List<NodeSet> second) {
+    BitSet differences = new BitSet();
+    for (int index = 0; index < first.size(); index++) {
+      BitSet difference = (BitSet) first.get(index).numbers.clone();
+      difference.xor(second.get(index).numbers);
+      differences.or(difference);
+    }
+    return new NodeSet(differences);
   }
 
   public int size() {

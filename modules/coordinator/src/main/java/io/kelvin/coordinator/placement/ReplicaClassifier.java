@@ -6,6 +6,7 @@ import io.kelvin.coordinator.membership.Permission;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 
 /**
@@ -61,6 +62,20 @@ public final class ReplicaClassifier {
     return domains.getSpread(stayingReplicas) < fullSpread
         ? ReplicaHealth.MISPLACED
         : ReplicaHealth.HEALTHY;
+  }
+
+  /**
+   * Returns nodes without which a replica set has the classes that {@code earlier} gives it, or
+   * nothing if any set can differ.
+   */
+  public Optional<NodeSet> findChangedNodes(ReplicaClassifier earlier) {
+    return domains.extendsDomains(earlier.domains)
+        ? Optional.of(NodeSet.findDifferences(listNodeSets(), earlier.listNodeSets()))
+        : Optional.empty();
+  }
+
+  private List<NodeSet> listNodeSets() {
+    return List.of(live, readable, reliable, staying, trimmable, verifiable);
   }
 
   /** Returns a filter for the replica sets of the class {@code health}. */

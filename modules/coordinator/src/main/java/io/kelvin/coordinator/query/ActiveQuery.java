@@ -10,8 +10,10 @@ import io.kelvin.protocol.proto.QuerySpec;
 import io.kelvin.protocol.proto.ReportProgressRequest;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +53,11 @@ final class ActiveQuery {
 
   /** The live nodes on which packs of this query were unreadable. */
   List<String> unreadablePackNodeIds = List.of();
+
+  /** The unreachable nodes whose slices {@link SliceRecovery} has recently searched for. */
+  final Set<String> lossScanAddresses = new HashSet<>();
+
+  long lossScanMillis;
 
   int epoch;
   BlobCopy driver;

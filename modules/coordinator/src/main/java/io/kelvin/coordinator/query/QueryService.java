@@ -150,7 +150,7 @@ public final class QueryService {
         QueryModel.create(term.getCatalog().createSpec(command.build()), query),
         getUsableNodes(),
         term.getOptions().maxResultBytes());
-    CoordinateLimit.checkSize(query, term.getOptions().heapBytes());
+    CoordinateLimit.checkSize(query, term.getOptions().getMemory());
     checkQueueLength(user);
     RecordBudget.applyLimits(term, command);
     Node node = chooseComputeNode();

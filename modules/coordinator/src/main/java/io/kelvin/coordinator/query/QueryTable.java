@@ -3,6 +3,7 @@ package io.kelvin.coordinator.query;
 import io.kelvin.coordinator.admission.Admission;
 import io.kelvin.coordinator.replication.ResultCollector;
 import io.kelvin.coordinator.term.LeaderTerm;
+import io.kelvin.protocol.CoordinatorMemory.Share;
 import io.kelvin.protocol.QueryIds;
 import io.kelvin.protocol.proto.QueryPhase;
 import io.kelvin.protocol.proto.QueryRecord;
@@ -25,9 +26,6 @@ public final class QueryTable {
 
   /** The catalog forgets the slices of a released result, so those of recent ones are kept here. */
   private static final int MAX_RECENT_RESULT_COUNT = 100;
-
-  /** Those results have at most one slice per this many bytes of heap, unless there is only one. */
-  private static final int HEAP_BYTES_PER_RECENT_SLICE = 10_000;
 
   /**
    * Slices that a client has not seen.
@@ -170,7 +168,9 @@ public final class QueryTable {
   private void retainEndedQuery(ActiveQuery query, QueryRecord record) {
     totals.addQuery(record);
     recentResults.putLast(query.getId(), record.getSlicesList());
-    long maxSliceCount = term.getOptions().heapBytes() / HEAP_BYTES_PER_RECENT_SLICE;
+    long maxSliceCount =
+        term.getOptions().getMemory().getBytes(Share.RECENT_SLICES)
+            / SliceBudget.HEAP_BYTES_PER_SLICE;
     while (recentResults.size() > MAX_RECENT_RESULT_COUNT
         || (recentResults.size() > 1
             && recentResults.values().stream().mapToLong(List::size).sum() > maxSliceCount)) {

@@ -4,13 +4,14 @@ import io.kelvin.coordinator.admission.Admission;
 import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
+import io.kelvin.protocol.CoordinatorMemory.Share;
 import io.kelvin.protocol.proto.QueryRecord;
 import java.util.Collection;
 
 /** Reserves the coordinators' heap for all slices of a query before it gets compute memory. */
 final class SliceBudget {
   static final long RETRY_DELAY_MILLIS = 500;
-  private static final int HEAP_BYTES_PER_SLICE = 300;
+  static final int HEAP_BYTES_PER_SLICE = 300;
 
   /**
    * Waiting is bounded, because a waiting query's plan holds memory that other queries can need.
@@ -43,12 +44,11 @@ final class SliceBudget {
   boolean tryReserveSlices(ActiveQuery query, int sliceCount) {
     // A query that has run keeps its reservation, also for a recomputation.
     if (!query.hasBeenGranted && sliceCount > query.reservedSliceCount) {
-      long maxCount =
-          term.getOptions().heapBytes() / RecordBudget.OPEN_HEAP_DIVISOR / HEAP_BYTES_PER_SLICE;
+      long maxCount = term.getOptions().getMemory().getBytes(Share.SLICES) / HEAP_BYTES_PER_SLICE;
       if (sliceCount > maxCount) {
         throw new KelvinException(
             ErrorCode.REFUSED,
-            ("the result has %d slices, and a quarter of the leader's heap holds the records of %d;"
+            ("the result has %d slices, and the leader's heap holds the records of %d;"
                     + " use a coarser grid or fewer aggregates, or raise --coordinator-memory")
                 .formatted(sliceCount, maxCount));
       }
@@ -57,7 +57,7 @@ final class SliceBudget {
         deferQuery(
             query,
             ("the result has %d slices, and running queries and retained results have %d of the %d"
-                    + " whose records fit in a quarter of the leader's heap")
+                    + " whose records fit in the leader's heap")
                 .formatted(sliceCount, usedCount, maxCount));
         return false;
       }

@@ -33,7 +33,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,6 +47,7 @@ public final class SliceRecovery {
 
   private static final long HOLD_MILLIS = 1_000;
   private static final long CHECK_INTERVAL_MILLIS = 1_000;
+  private static final long SCAN_INTERVAL_MILLIS = 10_000;
 
   /** For this long after a failure, readers get its error, and no recomputation starts. */
   private static final long RETRY_DELAY_MILLIS = 5_000;
@@ -141,20 +141,19 @@ public final class SliceRecovery {
       return completedFuture(createResponse(slice));
     }
     long queryId = record.getSpec().getQueryId();
-    // The first report of a slice scans for the others on these nodes, which readers would
-    // otherwise find one timeout after another.
-    ActiveQuery query =
-        isSliceLost(queryId, blob.getId(), slice.getSlice())
-            ? table.findActiveQuery(queryId)
-            : recomputeSlices(
-                record,
-                blob.getId(),
-                other ->
-                    other.getSlice() == slice.getSlice()
-                        || unreachable.containsAll(getAddresses(other)));
+    ActiveQuery query = recomputeSlice(record, blob.getId(), slice, unreachable);
     CompletableFuture<?> change =
-        query == null ? completedFuture(record) : table.awaitChange(query, true, HOLD_MILLIS);
+        query == null ? delayNextPoll(queryId) : table.awaitChange(query, true, HOLD_MILLIS);
     return change.thenApply(_ -> describeOutcome(queryId, blob, slice));
+  }
+
+  /** Without the delay, each reader would poll 50 times a second while nothing can start. */
+  private CompletableFuture<?> delayNextPoll(long queryId) {
+    Failure failure = findFailure(queryId, RETRY_DELAY_MILLIS);
+    return failure != null && failure.isFinal()
+        ? completedFuture(queryId)
+        : CompletableFuture.runAsync(
+            term::checkNotEnded, action -> term.getLoop().schedule(HOLD_MILLIS, action));
   }
 
   /** Recomputes a lost slice that no reader waits for; returns false if it has to be postponed. */
@@ -178,7 +177,7 @@ public final class SliceRecovery {
         && listRecomputations().size() >= MAX_BACKGROUND_COUNT) {
       return false;
     }
-    return recomputeSlices(record, record.getShape().getPlanHash(), lost::equals) != null;
+    return recomputeSlice(record, record.getShape().getPlanHash(), lost, Set.of()) != null;
   }
 
   /** Lets recomputations start again at once, after an upload has restored a tile. */
@@ -259,9 +258,12 @@ public final class SliceRecovery {
         .thenApply(CommandResult::getQuery);
   }
 
-  /** Returns the query that recomputes the selected slices, or null if none can start now. */
-  private @Nullable ActiveQuery recomputeSlices(
-      QueryRecord record, long planHash, Predicate<SliceResult> isLost) {
+  /**
+   * Returns the query that recomputes {@code lost} and the slices whose copies are all at {@code
+   * unreachableAddresses}, or null if none can start now.
+   */
+  private @Nullable ActiveQuery recomputeSlice(
+      QueryRecord record, long planHash, SliceResult lost, Set<String> unreachableAddresses) {
     long queryId = record.getSpec().getQueryId();
     History history = getHistory(queryId);
     ActiveQuery query = table.findActiveQuery(queryId);
@@ -272,7 +274,9 @@ public final class SliceRecovery {
         markLostSlices(
             query,
             history,
-            isLost.and(slice -> !history.isLostTooOften(slice) || haveHoldersFailed(slice)));
+            findLostSlices(query, lost, unreachableAddresses).stream()
+                .filter(slice -> !history.isLostTooOften(slice) || haveHoldersFailed(slice))
+                .toList());
       }
       return query;
     }
@@ -287,17 +291,42 @@ public final class SliceRecovery {
             record,
             membership.getDetector().getObservedMillis(),
             term.getLayoutPins().pinLayout(QuerySpecs.getDataset(record.getSpec())));
-    markLostSlices(query, history, isLost);
+    markLostSlices(query, history, findLostSlices(query, lost, unreachableAddresses));
     table.addQuery(query);
     drivers.assignDriver(query, driver.toCopy());
     return query;
   }
 
-  private void markLostSlices(ActiveQuery query, History history, Predicate<SliceResult> isLost) {
+  /**
+   * Returns {@code reported}, unless it has a newer result, and the other slices on unreachable
+   * nodes, which readers would otherwise find one timeout after another. The plan is scanned for
+   * those once per {@link #SCAN_INTERVAL_MILLIS}, and for each new address.
+   */
+  private List<SliceResult> findLostSlices(
+      ActiveQuery query, SliceResult reported, Set<String> unreachableAddresses) {
+    if (term.getMillis() - query.lossScanMillis > SCAN_INTERVAL_MILLIS) {
+      query.lossScanAddresses.clear();
+    }
+    if (!query.lossScanAddresses.addAll(unreachableAddresses)) {
+      return reported.equals(query.slices.findSlice(reported.getSlice()))
+          ? List.of(reported)
+          : List.of();
+    }
+    query.lossScanMillis = term.getMillis();
+    return query.slices.getSlicesAfter(0).stream()
+        .filter(
+            slice ->
+                slice.equals(reported)
+                    || (slice.getLength() > 0
+                        && unreachableAddresses.containsAll(getAddresses(slice))))
+        .toList();
+  }
+
+  private void markLostSlices(ActiveQuery query, History history, List<SliceResult> lostSlices) {
     long queryId = query.getId();
     List<Integer> indices = new ArrayList<>();
-    for (SliceResult slice : query.slices.getSlicesAfter(0)) {
-      if (slice.getLength() > 0 && !query.slices.isLost(slice.getSlice()) && isLost.test(slice)) {
+    for (SliceResult slice : lostSlices) {
+      if (slice.getLength() > 0 && !query.slices.isLost(slice.getSlice())) {
         query.slices.markLost(slice);
         indices.add(slice.getSlice());
         history.lastRecomputationMillis = term.getMillis();
@@ -424,10 +453,17 @@ public final class SliceRecovery {
     if (query != null && query.slices.getShape().getPlanHash() == blob.getId()) {
       return query.slices.findSlice(blob.getPart());
     }
-    return record.getShape().getPlanHash() != blob.getId()
-        ? null
+    if (record.getShape().getPlanHash() != blob.getId()) {
+      return null;
+    }
+    // A published result has every slice at its index; a checkpoint has only the finished ones.
+    int index = blob.getPart();
+    return index >= 0
+            && index < record.getSlicesCount()
+            && record.getSlices(index).getSlice() == index
+        ? record.getSlices(index)
         : record.getSlicesList().stream()
-            .filter(slice -> slice.getSlice() == blob.getPart())
+            .filter(slice -> slice.getSlice() == index)
             .findFirst()
             .orElse(null);
   }

@@ -5,6 +5,7 @@ import io.kelvin.coordinator.membership.Node;
 import io.kelvin.coordinator.membership.Permission;
 import io.kelvin.coordinator.placement.ReplicaHealth;
 import io.kelvin.coordinator.term.LeaderTerm;
+import io.kelvin.core.Backoff;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.proto.BlobCopy;
@@ -40,7 +41,7 @@ public final class BlockRepair {
   /** The number of targets that may fail in one round. */
   private static final int MAX_FAILED_TARGET_COUNT = 3;
 
-  private static final long MAX_RETRY_DELAY_MILLIS = 60_000;
+  private static final Backoff BACKOFF = new Backoff(1_000, 60_000);
 
   /** Partial files are verified by salvaging them again, which writes only what is damaged. */
   private static final long VERIFICATION_INTERVAL_MILLIS = 3_600_000;
@@ -224,7 +225,7 @@ public final class BlockRepair {
 
   private boolean mayNodeReturn() {
     return membership.getNodes(node -> node.isStorage() && !node.isLive()).stream()
-        .anyMatch(node -> !membership.isLastinglyUnavailable(node));
+        .anyMatch(node -> !membership.isLastinglyDead(node));
   }
 
   private Optional<TileRecord> findUnavailableTile(long blobId) {
@@ -238,9 +239,9 @@ public final class BlockRepair {
     if (round == null || !round.isCurrent()) {
       return true;
     }
-    long intervalMillis = round.hasReadError ? MAX_RETRY_DELAY_MILLIS : verificationIntervalMillis;
+    long intervalMillis = round.hasReadError ? BACKOFF.maxMillis() : verificationIntervalMillis;
     if (round.failureCount > 0) {
-      intervalMillis = Math.min(MAX_RETRY_DELAY_MILLIS, 1000L * round.failureCount);
+      intervalMillis = BACKOFF.getDelayMillis(round.failureCount);
     }
     return term.getMillis() - round.endMillis >= intervalMillis;
   }

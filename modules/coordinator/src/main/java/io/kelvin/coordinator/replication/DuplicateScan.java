@@ -55,26 +55,30 @@ public final class DuplicateScan {
   static CompareTilesRequest.Builder locateTiles(
       LeaderTerm term, ReplicaSets replicaSets, CompareTilesRequest request) {
     CompareTilesRequest.Builder located = request.toBuilder();
-    for (var tile : List.of(located.getFirstBuilder(), located.getSecondBuilder())) {
-      TileRecord record =
-          term.getCatalog()
-              .findTileByBlobId(tile.getBlobId())
-              .orElse(TileRecord.getDefaultInstance());
-      for (TileRecord file : term.getCatalog().listFilesOf(record)) {
-        CompareTilesRequest.Tile.Builder location =
-            file.getIsSegment()
-                ? tile.setMemberVersion(record.getVersion())
-                    .addSegmentsBuilder()
-                    .setTileId(tile.getTileId())
-                    .setBlobId(file.getBlobId())
-                    .setIndexLength(file.getIndexLength())
-                : tile;
-        replicaSets
-            .getReplicas(file, Permission.READ)
-            .forEach(node -> location.addReplicaAddresses(node.getAddress()));
-      }
-    }
+    locateTile(term, replicaSets, located.getFirstBuilder());
+    locateTile(term, replicaSets, located.getSecondBuilder());
     return located;
+  }
+
+  static void locateTile(
+      LeaderTerm term, ReplicaSets replicaSets, CompareTilesRequest.Tile.Builder tile) {
+    TileRecord record =
+        term.getCatalog()
+            .findTileByBlobId(tile.getBlobId())
+            .orElse(TileRecord.getDefaultInstance());
+    for (TileRecord file : term.getCatalog().listFilesOf(record)) {
+      CompareTilesRequest.Tile.Builder location =
+          file.getIsSegment()
+              ? tile.setMemberVersion(record.getVersion())
+                  .addSegmentsBuilder()
+                  .setTileId(tile.getTileId())
+                  .setBlobId(file.getBlobId())
+                  .setIndexLength(file.getIndexLength())
+              : tile;
+      replicaSets
+          .getReplicas(file, Permission.READ)
+          .forEach(node -> location.addReplicaAddresses(node.getAddress()));
+    }
   }
 
   public CompletableFuture<Page> scanPage(String dataset, long afterVersion) {

@@ -2,6 +2,7 @@ package io.kelvin.coordinator.replication;
 
 import io.kelvin.coordinator.membership.Node;
 import io.kelvin.coordinator.term.LeaderTerm;
+import io.kelvin.core.Backoff;
 import io.kelvin.format.TileIndex;
 import io.kelvin.protocol.BlobHeader;
 import io.kelvin.protocol.BlobMessages;
@@ -23,8 +24,7 @@ import java.util.concurrent.CompletableFuture;
  * its statistics. It holds one index at a time. A tile that cannot be read waits for a later pass.
  */
 final class LegacyTileClassifier {
-  private static final long MIN_PASS_DELAY_MILLIS = 1_000;
-  private static final long MAX_PASS_DELAY_MILLIS = 300_000;
+  private static final Backoff PASS_BACKOFF = new Backoff(1_000, 300_000);
   private static final long READ_TIMEOUT_MILLIS = 10_000;
   private static final int PAGE_TILE_COUNT = 256;
   private static final int TARGET_COMMAND_BYTES = 256 * 1024;
@@ -36,7 +36,7 @@ final class LegacyTileClassifier {
   private final ClassifyTiles.Builder batch = ClassifyTiles.newBuilder();
   private int batchBytes;
   private long listedVersion;
-  private long passDelayMillis = MIN_PASS_DELAY_MILLIS;
+  private int passCount;
 
   LegacyTileClassifier(LeaderTerm term, ReplicaSets replicaSets) {
     this.term = term;
@@ -50,12 +50,11 @@ final class LegacyTileClassifier {
     }
     term.getLoop()
         .schedule(
-            passDelayMillis,
+            PASS_BACKOFF.getDelayMillis(++passCount),
             () -> {
               datasets.addAll(term.getCatalog().findUnclassifiedDatasets());
               runStep();
             });
-    passDelayMillis = Math.min(2 * passDelayMillis, MAX_PASS_DELAY_MILLIS);
   }
 
   private void runStep() {

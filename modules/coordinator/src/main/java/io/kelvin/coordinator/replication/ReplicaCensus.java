@@ -1,24 +1,63 @@
 package io.kelvin.coordinator.replication;
 
 import io.kelvin.catalog.Catalog;
+import io.kelvin.coordinator.placement.NodeSet;
 import io.kelvin.coordinator.placement.ReplicaClassifier;
 import io.kelvin.coordinator.placement.ReplicaHealth;
 
-/** The retained tiles by class at one instant, from one pass over the distinct replica sets. */
+/** The retained tiles by class at one instant. */
 public final class ReplicaCensus {
   private final ReplicaClassifier classifier;
-  private final long[] tileCountsByHealth = new long[ReplicaHealth.values().length];
-  private long setCount;
+  private final long[] tileCountsByHealth;
+  private final long setCount;
+
+  /** A deleted or replaced tile without a replica has no remedy, so it raises no alert. */
+  private final long lostEndedCount;
+
   private long unavailableCount;
   private long underReplicatedCount;
   private long misplacedCount;
 
+  /** Classifies every replica set. */
   ReplicaCensus(Catalog catalog, ReplicaClassifier classifier) {
+    this(catalog, classifier, new long[ReplicaHealth.values().length]);
+    catalog.visitReplicaSets((replicas, tileCount) -> addTiles(classifier, replicas, tileCount));
+  }
+
+  private ReplicaCensus(Catalog catalog, ReplicaClassifier classifier, long[] tileCountsByHealth) {
     this.classifier = classifier;
-    catalog.visitReplicaSets(this::addTiles);
-    // A deleted or replaced tile without a replica has no remedy, so it raises no alert.
-    unavailableCount -= catalog.countLostEndedTiles();
-    underReplicatedCount -= catalog.countLostEndedTiles();
+    this.tileCountsByHealth = tileCountsByHealth;
+    setCount = catalog.getReplicaSetCount();
+    lostEndedCount = catalog.countLostEndedTiles();
+  }
+
+  /**
+   * Returns the present census, and classifies only the sets whose tiles or nodes have changed.
+   *
+   * @param watcher was last called at the instant of this census
+   */
+  ReplicaCensus takeNextCensus(
+      Catalog catalog, ReplicaClassifier nextClassifier, Catalog.ReplicaSetWatcher watcher) {
+    ReplicaCensus next = new ReplicaCensus(catalog, nextClassifier, tileCountsByHealth.clone());
+    next.unavailableCount = unavailableCount;
+    next.underReplicatedCount = underReplicatedCount;
+    next.misplacedCount = misplacedCount;
+    boolean hasAllChanges =
+        watcher.visitChanges((replicas, delta) -> next.addTiles(classifier, replicas, delta));
+    NodeSet changedNodes = nextClassifier.findChangedNodes(classifier).orElse(null);
+    if (!hasAllChanges || changedNodes == null) {
+      return new ReplicaCensus(catalog, nextClassifier);
+    }
+    if (changedNodes.size() > 0) {
+      catalog.visitReplicaSets(
+          (replicas, tileCount) -> {
+            if (changedNodes.countReplicas(replicas) > 0) {
+              next.addTiles(classifier, replicas, -tileCount);
+              next.addTiles(nextClassifier, replicas, tileCount);
+            }
+          });
+    }
+    return next;
   }
 
   /**
@@ -26,12 +65,12 @@ public final class ReplicaCensus {
    * certificate fault. The replicas of a draining node count, although repair replaces them.
    */
   public long getUnderReplicatedCount() {
-    return underReplicatedCount;
+    return underReplicatedCount - lostEndedCount;
   }
 
   /** Returns the number of tiles that have no live replica without a certificate fault. */
   public long getUnavailableCount() {
-    return unavailableCount;
+    return unavailableCount - lostEndedCount;
   }
 
   /** Returns the number of tiles that have the full count, on too few hosts or racks. */
@@ -51,9 +90,9 @@ public final class ReplicaCensus {
     return setCount;
   }
 
-  private void addTiles(int[] replicas, int tileCount) {
+  private void addTiles(ReplicaClassifier classifier, int[] replicas, int tileCount) {
     ReplicaHealth health = classifier.classify(replicas);
-    setCount++;
+
     tileCountsByHealth[health.ordinal()] += tileCount;
     if (health == ReplicaHealth.HEALTHY) {
       return;

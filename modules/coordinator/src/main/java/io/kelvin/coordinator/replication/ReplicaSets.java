@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Reads and changes the catalog's replicas of tiles, in terms of the nodes' states. */
 public final class ReplicaSets {
@@ -30,15 +31,30 @@ public final class ReplicaSets {
   private final LeaderTerm term;
   private final Membership membership;
   private final PlacementPolicy policy;
+  private final Catalog.ReplicaSetWatcher watcher;
+  private @Nullable ReplicaCensus latestCensus;
 
   ReplicaSets(LeaderTerm term, Membership membership, PlacementPolicy policy) {
     this.policy = policy;
     this.term = term;
     this.membership = membership;
+    watcher = term.getCatalog().createReplicaSetWatcher();
   }
 
-  /** Classifies every retained tile, in time linear in the distinct replica sets. */
+  /** Classifies every retained tile, in a time that follows the changes since the last call. */
   public ReplicaCensus takeCensus() {
+    if (latestCensus == null) {
+      watcher.visitChanges((_, _) -> {});
+      latestCensus = takeFullCensus();
+    } else {
+      latestCensus =
+          latestCensus.takeNextCensus(term.getCatalog(), policy.createClassifier(), watcher);
+    }
+    return latestCensus;
+  }
+
+  /** Equals {@link #takeCensus}, in a time linear in the distinct replica sets. */
+  public ReplicaCensus takeFullCensus() {
     return new ReplicaCensus(term.getCatalog(), policy.createClassifier());
   }
 

@@ -102,6 +102,7 @@ final class ResultRepair {
     return term.getCatalog().getQueries().stream()
         .filter(ResultCollector::isRetained)
         .flatMap(query -> query.getSlicesList().stream())
+        .filter(slice -> slice.getLength() > 0)
         .filter(slice -> membership.findNodes(slice.getCopiesList()).contains(node))
         .anyMatch(
             slice -> {

@@ -46,12 +46,12 @@ final class SegmentAdoption {
 
   /** The segments that have chunks of a tile, and which. */
   private static final class LostTile {
-    final TileRecord record;
+    final String dataset;
     final Map<Long, BitSet> chunksBySegment = new TreeMap<>();
     int chunkCount;
 
-    LostTile(TileRecord record) {
-      this.record = record;
+    LostTile(String dataset) {
+      this.dataset = dataset;
     }
   }
 
@@ -86,7 +86,7 @@ final class SegmentAdoption {
         || passMembersVersion != membership.getVersion()
         || lostFileCount > previousLostCount) {
       passMembersVersion = membership.getVersion();
-      pass = new Pass().run();
+      pass = lostFileCount == 0 ? CompletableFuture.completedFuture(null) : new Pass().run();
       term.logFailure(pass, "the search for segments that the restored catalog lacks");
     }
     return pass;
@@ -138,7 +138,10 @@ final class SegmentAdoption {
   private final class Pass {
     private final Catalog catalog = term.getCatalog();
 
-    /** By version, which is unique over all datasets. */
+    /** Can be every tile of the catalog, if the storage nodes have not started. */
+    private final VersionSet lostVersions = new VersionSet();
+
+    /** Those that a file has named, by version, which is unique over all datasets. */
     private final NavigableMap<Long, LostTile> lostTiles = new TreeMap<>();
 
     /**
@@ -148,55 +151,65 @@ final class SegmentAdoption {
 
     private final Map<Long, AdoptSegments.Segment> foundSegments = new TreeMap<>();
 
+    /**
+     * Only an unknown file, or a segment with chunks that count elsewhere, can replace a lost one.
+     */
     CompletableFuture<Void> run() {
-      return replicaSets
-          .scanTiles(
-              catalog.scanTiles(createLostFilter()),
-              files -> {
-                files.forEach(this::addLostFile);
-                return CompletableFuture.completedFuture(null);
-              })
+      return listFiles(this::mayHaveUncountedChunks)
           .thenCompose(
-              _ -> lostTiles.isEmpty() ? CompletableFuture.completedFuture(null) : listFiles())
+              _ ->
+                  copiesByFile.isEmpty()
+                      ? CompletableFuture.completedFuture(null)
+                      : scanLostFiles())
+          .thenCompose(_ -> repeatStep(copiesByFile::isEmpty, this::readNextFile))
+          .thenCompose(
+              _ ->
+                  lostTiles.isEmpty()
+                      ? CompletableFuture.completedFuture(null)
+                      : listFiles(this::hasOtherChunksOfLostTile))
           .thenCompose(_ -> repeatStep(copiesByFile::isEmpty, this::readNextFile))
           .thenCompose(_ -> repeatStep(lostTiles::isEmpty, this::submitNextMoves));
+    }
+
+    private CompletableFuture<Void> scanLostFiles() {
+      return replicaSets.scanTiles(
+          catalog.scanTiles(createLostFilter()),
+          files -> {
+            files.forEach(this::addLostFile);
+            return CompletableFuture.completedFuture(null);
+          });
     }
 
     private void addLostFile(TileRecord file) {
       SegmentRecord segment = catalog.findSegment(file.getBlobId()).orElse(null);
       if (segment == null) {
         if (!file.getIsCompacted()) {
-          lostTiles.put(file.getVersion(), new LostTile(file));
+          lostVersions.addVersion(file.getVersion());
         }
         return;
       }
       for (int index = 0; index < segment.getMemberEndVersionsCount(); index++) {
-        long version = segment.getContent().getMemberVersions(index);
-        if (segment.getRetiredVersion() == 0
-            && segment.getMemberEndVersions(index) != 0
-            && !lostTiles.containsKey(version)) {
-          lostTiles.put(
-              version,
-              new LostTile(catalog.findTileByVersion(file.getDataset(), version).orElseThrow()));
+        if (segment.getRetiredVersion() == 0 && segment.getMemberEndVersions(index) != 0) {
+          lostVersions.addVersion(segment.getContent().getMemberVersions(index));
         }
       }
     }
 
-    private CompletableFuture<Void> listFiles() {
+    private CompletableFuture<Void> listFiles(Predicate<Long> filter) {
       return CompletableFuture.allOf(
           membership.getNodes(node -> node.isStorage() && node.isLive()).stream()
-              .map(this::listNode)
+              .map(node -> listNode(node, filter))
               .toArray(CompletableFuture<?>[]::new));
     }
 
-    private CompletableFuture<Void> listNode(Node node) {
+    private CompletableFuture<Void> listNode(Node node, Predicate<Long> filter) {
       BlobCopy copy = node.toCopy();
       return blobs.listBlobs(
           node.getInfo(),
           BlobKind.BLOB_KIND_TILE,
           page -> {
             page.getIdsList().stream()
-                .filter(this::mayHaveLostTile)
+                .filter(filter)
                 .forEach(
                     blobId ->
                         copiesByFile.computeIfAbsent(blobId, _ -> new ArrayList<>()).add(copy));
@@ -204,19 +217,40 @@ final class SegmentAdoption {
           });
     }
 
-    private boolean mayHaveLostTile(long blobId) {
+    private boolean mayHaveUncountedChunks(long blobId) {
       return catalog
           .findSegment(blobId)
           .map(
               segment ->
                   segment.getRetiredVersion() == 0
-                      && segment.getContent().getMemberVersionsList().stream()
-                          .anyMatch(lostTiles::containsKey))
+                      && segment.getMemberEndVersionsList().contains(0L))
           .orElseGet(() -> catalog.findTileByBlobId(blobId).isEmpty());
+    }
+
+    private boolean hasOtherChunksOfLostTile(long blobId) {
+      return !foundSegments.containsKey(blobId)
+          && catalog
+              .findSegment(blobId)
+              .filter(
+                  segment ->
+                      segment.getRetiredVersion() == 0
+                          && hasMember(segment, lostTiles::containsKey))
+              .isPresent();
+    }
+
+    private static boolean hasMember(SegmentRecord segment, Predicate<Long> versionFilter) {
+      return segment.getContent().getMemberVersionsList().stream().anyMatch(versionFilter);
     }
 
     private CompletableFuture<?> readNextFile() {
       Map.Entry<Long, List<BlobCopy>> file = copiesByFile.pollFirstEntry();
+      if (lostVersions.isEmpty()
+          || catalog
+              .findSegment(file.getKey())
+              .filter(known -> !hasMember(known, lostVersions::containsVersion))
+              .isPresent()) {
+        return CompletableFuture.completedFuture(null);
+      }
       return new SegmentReader(term)
           .readSegment(file.getKey(), membership.findNodes(file.getValue()))
           .thenAccept(found -> found.ifPresent(segment -> addSegment(segment, file.getValue())));
@@ -226,11 +260,14 @@ final class SegmentAdoption {
       long blobId = segment.content().getBlobId();
       SegmentDescription.Origin origin = segment.description().origin();
       for (SegmentDescription.Member member : segment.description().members()) {
-        LostTile tile = lostTiles.get(member.version());
-        if (tile != null
-            && tile.record.getDataset().equals(origin.dataset())
-            && tile.record.getTileId().equals(member.tileId())
-            && tile.record.getContentHash().equals(member.contentHash())) {
+        TileRecord record =
+            catalog.findTileByVersion(origin.dataset(), member.version()).orElse(null);
+        if (record != null
+            && lostVersions.containsVersion(member.version())
+            && record.getTileId().equals(member.tileId())
+            && record.getContentHash().equals(member.contentHash())) {
+          LostTile tile =
+              lostTiles.computeIfAbsent(member.version(), _ -> new LostTile(record.getDataset()));
           tile.chunkCount = member.chunkCount();
           tile.chunksBySegment.put(
               blobId, segment.chunksByMember().getOrDefault(member.version(), new BitSet()));
@@ -249,13 +286,13 @@ final class SegmentAdoption {
     }
 
     private CompletableFuture<?> submitNextMoves() {
-      String dataset = lostTiles.firstEntry().getValue().record.getDataset();
+      String dataset = lostTiles.firstEntry().getValue().dataset;
       AdoptSegments.Builder command = AdoptSegments.newBuilder().setDataset(dataset);
       Set<Long> addedIds = new HashSet<>();
       int byteCount = 0;
       for (int count = 0; count < MAX_MOVE_COUNT && byteCount < TARGET_COMMAND_BYTES; count++) {
         Map.Entry<Long, LostTile> next = lostTiles.firstEntry();
-        if (next == null || !next.getValue().record.getDataset().equals(dataset)) {
+        if (next == null || !next.getValue().dataset.equals(dataset)) {
           break;
         }
         lostTiles.remove(next.getKey());

@@ -2,6 +2,7 @@ package io.kelvin.coordinator.replication;
 
 import io.kelvin.catalog.CommitDependencies;
 import io.kelvin.catalog.CommitPolicy;
+import io.kelvin.coordinator.term.CatalogCapacity;
 import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
@@ -53,16 +54,18 @@ final class TileCommitter {
                   term.awaitReadBarrier().thenApply(_ -> new Known(known.tile()));
               case CommitPolicy.MissingComparisons missing ->
                   CompletableFuture.completedFuture(new Undecided(missing.requests()));
-              case CommitPolicy.NewTile accepted ->
-                  submitCommand(dependencies, Command.newBuilder().setAddTile(accepted.command()))
-                      .<Outcome>thenApply(
-                          result -> new Added(result.getTile(), accepted.overlaps()))
-                      // Another command has ended a tile that this one ends.
-                      .exceptionallyCompose(
-                          failure ->
-                              KelvinException.from(failure).getCode() == ErrorCode.CONFLICT
-                                  ? commitTile(commit, comparisons)
-                                  : CompletableFuture.failedFuture(failure));
+              case CommitPolicy.NewTile accepted -> {
+                CatalogCapacity.measure(term).checkAvailable();
+                yield submitCommand(
+                        dependencies, Command.newBuilder().setAddTile(accepted.command()))
+                    .<Outcome>thenApply(result -> new Added(result.getTile(), accepted.overlaps()))
+                    // Another command has ended a tile that this one ends.
+                    .exceptionallyCompose(
+                        failure ->
+                            KelvinException.from(failure).getCode() == ErrorCode.CONFLICT
+                                ? commitTile(commit, comparisons)
+                                : CompletableFuture.failedFuture(failure));
+              }
             });
   }
 

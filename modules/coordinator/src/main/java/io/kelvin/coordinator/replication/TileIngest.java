@@ -10,6 +10,8 @@ import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.core.UploadBacklog;
 import io.kelvin.protocol.FeatureLevels;
+import io.kelvin.protocol.proto.CheckTicketRequest;
+import io.kelvin.protocol.proto.CheckTicketResponse;
 import io.kelvin.protocol.proto.CommitTile;
 import io.kelvin.protocol.proto.CommitUploadRequest;
 import io.kelvin.protocol.proto.CompareTilesRequest;
@@ -46,6 +48,7 @@ public final class TileIngest {
   private final ReplicaConfirmer confirmer;
   private final ResultEviction eviction;
   private final TileCommitter committer;
+  private final UploadLimiter limiter = new UploadLimiter();
   private final Map<TileUpload, TileAcknowledgement> slowAcknowledgements = new HashMap<>();
   private final Map<TileUpload, Long> confirmationStartMillis = new HashMap<>();
   private long progressEndMillis = Long.MIN_VALUE;
@@ -81,7 +84,19 @@ public final class TileIngest {
     getCandidates(0, List.of());
   }
 
+  /** Checks the token of an upload or a download, and gives an upload's relay its limit. */
+  public CompletableFuture<CheckTicketResponse> checkTicket(CheckTicketRequest request) {
+    int maxRunningCount =
+        request.getUploadRelayId().isEmpty()
+            ? 0
+            : limiter.recordRelay(request.getUploadRelayId(), term.getMillis());
+    return TokenIds.checkTicket(term, request)
+        .thenApply(
+            response -> response.toBuilder().setMaxRunningUploadCount(maxRunningCount).build());
+  }
+
   public CompletableFuture<PlaceTileResponse> placeTile(PlaceTileRequest request) {
+    limiter.recordRelay(request.getRelayId(), term.getMillis());
     TileUpload upload = request.getUpload();
     Names.checkDatasetName(upload.getDataset());
     Names.checkTileId(upload.getTileId());

@@ -1,5 +1,6 @@
 package io.kelvin.coordinator.term;
 
+import io.kelvin.protocol.CoordinatorMemory;
 import io.kelvin.protocol.proto.UserLimits;
 
 /**
@@ -11,7 +12,7 @@ import io.kelvin.protocol.proto.UserLimits;
  * @param resultRetentionMillis how long a result stays readable after its query succeeded
  * @param uploadTimeoutMillis how long an upload can take from placement to commit
  * @param maxFeatureLevel the highest feature level that this coordinator lets the cluster rise to
- * @param heapBytes the largest heap of this coordinator, of which query records get a share
+ * @param heapBytes the largest heap of this coordinator
  */
 public record LeaderOptions(
     int replicaCount,
@@ -32,5 +33,9 @@ public record LeaderOptions(
       throw new IllegalArgumentException(
           "replicaCount must be at least %d, got %d".formatted(MIN_REPLICA_COUNT, replicaCount));
     }
+  }
+
+  public CoordinatorMemory getMemory() {
+    return new CoordinatorMemory(heapBytes);
   }
 }

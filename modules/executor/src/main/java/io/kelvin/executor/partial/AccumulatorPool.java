@@ -5,6 +5,7 @@ import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.MemoryLender;
 import java.nio.file.Path;
+import java.util.function.LongConsumer;
 
 /** A node's memory for accumulators, shared by all queries. Thread-safe. */
 public final class AccumulatorPool implements MemoryLender {
@@ -12,6 +13,11 @@ public final class AccumulatorPool implements MemoryLender {
   private final Path spillDirectory;
   private final Runnable onStep;
   private long reservedBytes;
+
+  /** The part of {@link #reservedBytes} that can be on the heap now. */
+  private long usedBytes;
+
+  private LongConsumer onUnusedBytes = _ -> {};
 
   public AccumulatorPool(long capacityBytes, Path spillDirectory) {
     this(capacityBytes, spillDirectory, () -> {});
@@ -40,6 +46,7 @@ public final class AccumulatorPool implements MemoryLender {
               .formatted(totalBytes, capacityBytes - reservedBytes));
     }
     reservedBytes += totalBytes;
+    addUsedBytes(sessionBytes);
     return new Account(denseBytes, totalBytes - denseBytes - sessionBytes, sessionBytes);
   }
 
@@ -47,12 +54,29 @@ public final class AccumulatorPool implements MemoryLender {
   public synchronized boolean tryBorrowBytes(long bytes) {
     boolean fits = reservedBytes + bytes <= capacityBytes;
     reservedBytes += fits ? bytes : 0;
+    addUsedBytes(fits ? bytes : 0);
     return fits;
   }
 
   @Override
   public synchronized void returnBytes(long bytes) {
     reservedBytes -= bytes;
+    addUsedBytes(-bytes);
+  }
+
+  /**
+   * Tells {@code listener} what it may take of the memory that is not in use, reserved or not: now,
+   * and within each change. It must free any excess before it returns, and may not call the pool.
+   */
+  public synchronized void watchUnusedBytes(LongConsumer listener) {
+    onUnusedBytes = listener;
+    addUsedBytes(0);
+  }
+
+  private void addUsedBytes(long bytes) {
+    usedBytes += bytes;
+    // A heap that is full of live objects would be collected again and again.
+    onUnusedBytes.accept(capacityBytes / 4 * 3 - usedBytes);
   }
 
   public synchronized long getReservedBytes() {
@@ -178,6 +202,7 @@ public final class AccumulatorPool implements MemoryLender {
         reservedBytes -= getReservedBytes();
         usedDenseBytes += denseDelta;
         usedGrowthBytes += growthDelta;
+        addUsedBytes(denseDelta + growthDelta - (closes && !isClosed ? sessionBytes : 0));
         if (closes) {
           isClosed = true;
         }

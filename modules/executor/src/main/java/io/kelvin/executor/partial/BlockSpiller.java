@@ -44,7 +44,7 @@ final class BlockSpiller {
     return spilledBytes.get();
   }
 
-  /** Is called after a block has grown, without its lock. */
+  /** Is called after a block has grown or has missed a spill, without its lock. */
   void spillExcess() {
     clock.incrementAndGet();
     long excessBytes = account.getExcessBytes();

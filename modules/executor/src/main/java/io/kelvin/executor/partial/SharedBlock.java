@@ -39,6 +39,9 @@ public final class SharedBlock {
 
     /** Whether an update has thrown midway, or is running. */
     boolean isInconsistent;
+
+    /** Whether a spill has found the stripe locked. Not guarded by the lock. */
+    volatile boolean hasMissedSpill;
   }
 
   private final QueryLayout layout;
@@ -84,7 +87,8 @@ public final class SharedBlock {
     } finally {
       stripe.lock.unlock();
     }
-    if (addedBytes > 0) {
+    if (addedBytes > 0 || stripe.hasMissedSpill) {
+      stripe.hasMissedSpill = false;
       spiller.spillExcess();
     }
   }
@@ -146,7 +150,9 @@ public final class SharedBlock {
   long spillStripes() {
     long byteCount = 0;
     for (Stripe stripe : stripes) {
+      stripe.hasMissedSpill = true;
       if (stripe.lock.tryLock()) {
+        stripe.hasMissedSpill = false;
         try {
           List<SpillFile.Extent> extents = new ArrayList<>();
           for (int piece = 0;

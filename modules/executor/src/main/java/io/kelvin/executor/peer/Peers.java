@@ -1,6 +1,7 @@
 package io.kelvin.executor.peer;
 
 import com.google.protobuf.MessageLite;
+import io.kelvin.core.Backoff;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.BlobMethods;
@@ -29,8 +30,7 @@ import java.util.function.Predicate;
 public final class Peers {
   public static final long CALL_TIMEOUT_MILLIS = 30_000;
   private static final long PROBE_INTERVAL_MILLIS = 300;
-  private static final long MIN_SUSPICION_MILLIS = 2_000;
-  private static final int MAX_SUSPICION_DOUBLINGS = 3;
+  private static final Backoff SUSPICION_BACKOFF = new Backoff(2_000, 16_000);
 
   /** A healthy hard disk completes some read far more often, however deep its queue is. */
   private static final long MIN_DISK_STALL_MILLIS = 500;
@@ -313,8 +313,8 @@ public final class Peers {
 
   private void suspectPeer(Peer peer) {
     if (loop.getMillis() >= peer.suspectedUntilMillis) {
-      int doublings = Math.min(peer.failureCount++, MAX_SUSPICION_DOUBLINGS);
-      peer.suspectedUntilMillis = loop.getMillis() + (MIN_SUSPICION_MILLIS << doublings);
+      peer.suspectedUntilMillis =
+          loop.getMillis() + SUSPICION_BACKOFF.getDelayMillis(++peer.failureCount);
     }
   }
 }

@@ -7,6 +7,7 @@ import io.kelvin.executor.cache.Extent;
 import io.kelvin.format.TileIndex;
 import io.kelvin.protocol.BlobHeader;
 import io.kelvin.protocol.proto.RunTask;
+import io.kelvin.transport.Payload;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -41,6 +42,7 @@ public final class ChunkLease implements AutoCloseable {
   private final List<Runnable> bufferReleases = new ArrayList<>();
 
   private Map<Long, List<TileRange.Columns>> columnRanges = Map.of();
+  private @Nullable Prefetch prefetch;
   private long closedStorageBytes;
   private boolean expectsSparseBuckets;
   private boolean isCancelled;
@@ -184,20 +186,62 @@ public final class ChunkLease implements AutoCloseable {
     return byteCount;
   }
 
+  /**
+   * Reads what the disk cache lacks of {@code selection} into the {@link PrefetchBuffer}, so that
+   * the job needs its buffers only for the scan. {@link #readColumns} must follow with the same
+   * selection, and reads whatever is then missing. Fails only with {@link DenseBucketsException}.
+   */
+  public CompletableFuture<Void> prefetchColumns(ColumnSelection selection) {
+    List<TileRange.Columns> ranges = planRanges(selection);
+    prefetch = new Prefetch(source, deadlineMillis, ranges);
+    List<TileRange.Columns> misses = ranges.stream().filter(range -> range.extent == null).toList();
+    if (misses.isEmpty() || isCancelled) {
+      return CompletableFuture.completedFuture(null);
+    }
+    ReplicaReader.Reads reads = createReads(misses);
+    reads.prefetchInto(prefetch.area);
+    return reads
+        .readRanges(misses)
+        .exceptionallyCompose(
+            failure ->
+                failure instanceof DenseBucketsException
+                    ? CompletableFuture.failedFuture(failure)
+                    : CompletableFuture.completedFuture(null));
+  }
+
   /** Reads column chunks of the tasks' tiles. */
   public CompletableFuture<ColumnChunks> readColumns(ColumnSelection selection) {
-    Map<Long, List<TileRange.Columns>> rangesByBlobId = new HashMap<>();
-    columnRanges = rangesByBlobId;
+    List<TileRange.Columns> ranges = prefetch == null ? planRanges(selection) : prefetch.ranges;
+    if (prefetch != null) {
+      Payload contents = prefetch.restoreContents(usesDiskCache());
+      bufferReleases.add(() -> cacheWrites.whenComplete((_, _) -> contents.close()));
+    }
+    Map<Long, List<TileRange.Columns>> rangesByBlobId = columnRanges;
+    CompletableFuture<Void> read = readRanges(ranges);
+    endPrefetch();
+    return read.exceptionallyCompose(
+            failure -> rereadCorruptRanges(rangesByBlobId.values(), failure))
+        .thenApply(_ -> new ColumnChunks(rangesByBlobId));
+  }
+
+  /** Sets {@link #columnRanges}, and returns them in order. */
+  private List<TileRange.Columns> planRanges(ColumnSelection selection) {
+    columnRanges = new HashMap<>();
     List<TileRange.Columns> ranges = new ArrayList<>();
     for (ColumnSelection.Tile tile : selection.tiles) {
       List<TileRange.Columns> tileRanges = createRanges(tile);
       tileRanges.forEach(range -> range.accessCount = tile.countWholeReads(range.firstEntry));
-      rangesByBlobId.put(tile.blobId(), tileRanges);
+      columnRanges.put(tile.blobId(), tileRanges);
       ranges.addAll(tileRanges);
     }
-    return readRanges(ranges)
-        .exceptionallyCompose(failure -> rereadCorruptRanges(rangesByBlobId.values(), failure))
-        .thenApply(_ -> new ColumnChunks(rangesByBlobId));
+    return ranges;
+  }
+
+  private void endPrefetch() {
+    if (prefetch != null) {
+      prefetch.close();
+      prefetch = null;
+    }
   }
 
   /**
@@ -247,7 +291,7 @@ public final class ChunkLease implements AutoCloseable {
       for (TileRange.Columns range : columnRanges.getOrDefault(tile.blobId(), List.of())) {
         long byteCount = tile.countBytes(range.firstEntry, range.endEntry);
         if (range.isRead()) {
-          byteCount = Math.min(byteCount, range.getContents().limit());
+          byteCount = Math.min(byteCount, range.getReadLength());
         }
         totalBytes += byteCount;
         cachedBytes += range.extent != null ? byteCount : 0;
@@ -259,6 +303,7 @@ public final class ChunkLease implements AutoCloseable {
   /** Releases the bytes that have been read. No read may be pending. */
   @Override
   public void close() {
+    endPrefetch();
     releaseBuffers();
     closedStorageBytes = getStorageBytes();
     storageReads.clear();
@@ -279,12 +324,12 @@ public final class ChunkLease implements AutoCloseable {
     return replicas;
   }
 
-  /** Cuts a tile's selection into ranges, each within one column and one extent or disk read. */
+  /** Cuts a tile's selection into ranges, each within one column, extent and read unit. */
   private List<TileRange.Columns> createRanges(ColumnSelection.Tile tile) {
     TileReplicas replicas = Objects.requireNonNull(tiles.get(tile.blobId()));
     TileIndex index = tile.index();
     List<TileRange.Columns> ranges = new ArrayList<>();
-    int readEnd = 0;
+    ReadUnits units = new ReadUnits(index);
     for (int entry = tile.entries().nextSetBit(0);
         entry >= 0;
         entry = tile.entries().nextSetBit(entry + 1)) {
@@ -299,11 +344,11 @@ public final class ChunkLease implements AutoCloseable {
               ? last.extent
               : findExtent(tile.blobId(), start, end - start);
       BucketFilter filter = tile.getFilter(entry);
-      boolean startsRead = extent == null && end > readEnd;
-      readEnd = startsRead ? start + DiskReads.MAX_LENGTH : readEnd;
+      int unitNumber = units.findUnitNumber(entry);
       // A cached column chunk has all buckets.
       if (extent == null && !filter.isAll()) {
         ranges.add(new TileRange.Buckets(replicas, index, entry, filter));
+        ranges.getLast().unitNumber = unitNumber;
         continue;
       }
       boolean extendsLast =
@@ -312,10 +357,11 @@ public final class ChunkLease implements AutoCloseable {
               && last.offset + last.length == start
               && Objects.equals(last.extent, extent)
               && last.getColumnPosition() == entry / index.getChunkCount()
-              && !startsRead;
+              && last.unitNumber == unitNumber;
       int firstEntry = extendsLast ? ranges.removeLast().firstEntry : entry;
       ranges.add(new TileRange.Columns(replicas, index, firstEntry, entry + 1));
       ranges.getLast().extent = extent;
+      ranges.getLast().unitNumber = unitNumber;
     }
     return ranges;
   }
@@ -354,6 +400,16 @@ public final class ChunkLease implements AutoCloseable {
     }
   }
 
+  private ReplicaReader.Reads createReads(List<? extends TileRange> ranges) {
+    ReplicaReader.Reads reads = source.reader.new Reads(deadlineMillis, probeTimeoutMillis);
+    if (expectsSparseBuckets) {
+      reads.limitToEstimates(ranges);
+    }
+    storageReads.add(reads);
+    return reads;
+  }
+
+  /** Reads those of {@code ranges} that are unread, and offers all to the disk cache. */
   private CompletableFuture<Void> readFromStorage(List<TileRange> ranges) {
     if (ranges.isEmpty()) {
       return CompletableFuture.completedFuture(null);
@@ -361,13 +417,10 @@ public final class ChunkLease implements AutoCloseable {
     if (isCancelled) {
       return CompletableFuture.failedFuture(createCancelledError());
     }
-    ReplicaReader.Reads reads = source.reader.new Reads(deadlineMillis, probeTimeoutMillis);
-    if (expectsSparseBuckets) {
-      reads.limitToEstimates(ranges);
-    }
-    storageReads.add(reads);
+    List<TileRange> unreadRanges = ranges.stream().filter(range -> !range.isRead()).toList();
+    ReplicaReader.Reads reads = createReads(unreadRanges);
     return reads
-        .readRanges(ranges)
+        .readRanges(unreadRanges)
         .whenComplete(
             (_, failure) -> {
               if (failure == null && usesDiskCache()) {

@@ -42,6 +42,8 @@ public final class ChunkSource {
   final ReplicaReader reader;
   final IndexCache indexCache;
   final DiskCache diskCache;
+  final Transport transport;
+  final PrefetchBuffer prefetchBuffer = new PrefetchBuffer();
   private final boolean hasDiskCache;
   private final boolean retainsIndexes;
   private long storageLatenessMillis;
@@ -63,6 +65,7 @@ public final class ChunkSource {
     long maxIndexBytes = retainsIndexes ? retainedBytes : memoryBytes;
     long maxFileBytes = disk.maxBytes() - (retainsIndexes ? retainedBytes : 0);
     long addedBytes = budget.getExtraCacheMemoryBytes() - budget.getStateTableBytes();
+    this.transport = transport;
     reader = new ReplicaReader(loop, transport, random, peers);
     diskCache = new DiskCache(loop, transport, disk, maxFileBytes, budget);
     indexCache =
@@ -95,6 +98,18 @@ public final class ChunkSource {
   /** Returns whether recent jobs waited for storage far longer than a scan takes. */
   public boolean isStorageSlow() {
     return reader.getMeanLatencyMillis() > MIN_SLOW_LATENCY_MILLIS;
+  }
+
+  /** Its capacity is 0 until it is set. */
+  public PrefetchBuffer getPrefetchBuffer() {
+    return prefetchBuffer;
+  }
+
+  /**
+   * Returns the input that jobs should prefetch in all, which is none unless disks have a queue.
+   */
+  public long getPrefetchBytes() {
+    return getDiskLoad().hasBacklog() ? prefetchBuffer.getCapacityBytes() : 0;
   }
 
   public ReadState getReadState() {

@@ -77,6 +77,15 @@ final class DiskCache {
     return overdueReadCount > 0 ? null : table.findExtent(blobId, offset, length);
   }
 
+  /** Keeps the extent from being evicted until {@link #releaseExtent}. */
+  void retainExtent(Extent extent) {
+    table.acquireExtent(extent, 0);
+  }
+
+  void releaseExtent(Extent extent) {
+    table.releaseExtent(extent, false);
+  }
+
   /**
    * Counts an access of each range, and reads those that have an extent. The future never fails: a
    * range that is corrupt, unreadable or overdue stays unread. The payload holds the others' bytes.

@@ -10,6 +10,7 @@ final class Replica {
   private static final double BASE_LATENCY_MILLIS = 20;
 
   private static final int REPORT_AGE_DIVISOR = 4;
+  private static final long MEAN_BACKLOG_LIFETIME_MILLIS = 2_000;
   private static final long INITIAL_BYTES_PER_MILLI = 100_000;
   private static final long OVERDUE_PENALTY_MILLIS = 2_000;
 
@@ -90,6 +91,11 @@ final class Replica {
     return report.getDiskReadMicros();
   }
 
+  /** Returns whether the node's reads lately needed its disk, and its link is not the limit. */
+  boolean readsFromDisk() {
+    return isDiskBound() || (getDiskReadMicros() > 1 && !isLinkBound());
+  }
+
   boolean isDiskStalled() {
     return Peers.isDiskStalled(report);
   }
@@ -138,6 +144,15 @@ final class Replica {
   /** Returns whether a request was hedged a moment ago. */
   boolean isOverdue(long nowMillis) {
     return nowMillis < penaltyEndMillis;
+  }
+
+  /**
+   * Returns a backlog that falls once the report is old, so that an avoided node is tried again.
+   */
+  double estimateMeanDiskBacklogMillis(long nowMillis) {
+    long excessAgeMillis = Math.max(0, nowMillis - reportMillis - MEAN_BACKLOG_LIFETIME_MILLIS);
+    return Math.max(
+        0, report.getDiskMeanBacklogMillis() - (double) excessAgeMillis / REPORT_AGE_DIVISOR);
   }
 
   /**

@@ -18,6 +18,8 @@ import io.kelvin.transport.Payload;
 import io.kelvin.transport.Transport;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -31,7 +33,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads and verifies ranges of tiles, in requests of whole {@link DiskReads}. The storage nodes
+ * Reads and verifies ranges of tiles, in requests of whole {@link ReadUnits}. The storage nodes
  * order the requests by deadline. A range goes to the {@link Replica} with the least backlog, and
  * fails over to the others. An overdue range is hedged at another replica, and the first intact
  * bytes count. Confined to the event loop.
@@ -41,7 +43,7 @@ final class ReplicaReader {
    * In stored bytes. A response that has started delays all more urgent ones, and longer requests
    * save no seeks; see journal/storage-priority.md.
    */
-  private static final int MAX_REQUEST_BYTES = DiskReads.MAX_LENGTH;
+  private static final int MAX_REQUEST_BYTES = ReadUnits.MAX_READ_LENGTH;
 
   /** A job's further ranges stay free to go to whichever replica turns out to be faster. */
   private static final int MAX_JOB_BYTES_PER_REPLICA = 4 << 20;
@@ -54,9 +56,6 @@ final class ReplicaReader {
    * many times as long.
    */
   private static final double PREFERENCE_WAIT_RATIO = 2;
-
-  /** At a busy disk, a read of its preferred tiles can also be joined or have been read ahead. */
-  private static final double DISK_PREFERENCE_WAIT_RATIO = 4;
 
   private static final int MAX_REQUEST_RANGES = 1024;
   private static final long VERIFY_TIMEOUT_MILLIS = 10_000;
@@ -120,6 +119,10 @@ final class ReplicaReader {
     private final long deadlineMillis;
     private final Set<Request> pendingRequests = new LinkedHashSet<>();
     private long freeBytes = Long.MAX_VALUE;
+
+    /** If set, it gets the bytes, and the ranges get no contents. */
+    private PrefetchBuffer.@Nullable Area area;
+
     private int unreadRangeCount;
     private boolean hasUnreadableTile;
     private boolean isAborted;
@@ -137,7 +140,7 @@ final class ReplicaReader {
 
     /** Reads the ranges, or fails with {@link UnreadableTilesException}. Called once. */
     CompletableFuture<Void> readRanges(List<? extends TileRange> ranges) {
-      DiskReads.groupRanges(ranges);
+      ReadUnits.measureUnits(ranges);
       unsentRanges.addAll(ranges);
       unreadRangeCount = ranges.size();
       sendRanges();
@@ -147,6 +150,11 @@ final class ReplicaReader {
     /** Makes the reads fail if {@code ranges} exceed their estimates by more than a response. */
     void limitToEstimates(List<? extends TileRange> ranges) {
       freeBytes = MAX_REQUEST_BYTES + ranges.stream().mapToLong(TileRange::estimateLength).sum();
+    }
+
+    /** Makes the reads fail with {@link PrefetchDroppedException} if {@code area} is dropped. */
+    void prefetchInto(PrefetchBuffer.Area area) {
+      this.area = area;
     }
 
     /** Withdraws the pending requests, and fails the reads unless they are complete. */
@@ -178,7 +186,7 @@ final class ReplicaReader {
       hasUnreadableTile = false;
       Request request = null;
       for (TileRange range : ranges) {
-        if (range.isRead()) {
+        if (!needsRange(range)) {
           continue;
         }
         if (request != null
@@ -215,6 +223,11 @@ final class ReplicaReader {
       completeIfDone();
     }
 
+    /** A prefetched range can be unread again after these reads end, and then belongs to others. */
+    private boolean needsRange(TileRange range) {
+      return !range.isRead() && !completion.isDone();
+    }
+
     private boolean tryStartTrial() {
       if (trialReads == null) {
         trialReads = this;
@@ -227,33 +240,51 @@ final class ReplicaReader {
      * Returns the replica with the least wait, or null if {@code range} must wait for a response.
      */
     private @Nullable Replica chooseReplica(TileRange range, Map<Replica, Request> openRequests) {
-      List<Replica> candidates = range.getUsableReplicas();
+      List<Replica> candidates = listHealthiestReplicas(range);
+      if (candidates.isEmpty()) {
+        return null;
+      }
       long nowMillis = loop.getMillis();
-      Replica best = null;
+      Replica best;
+      if (candidates.stream().anyMatch(Replica::readsFromDisk)
+          && candidates.stream().noneMatch(Replica::isLinkBound)) {
+        best = range.tile.chooseDisk(candidates, range.unitNumber, nowMillis);
+      } else {
+        Collections.rotate(candidates, -random.nextInt(candidates.size()));
+        best =
+            Collections.min(
+                candidates,
+                Comparator.comparingDouble(
+                    replica ->
+                        replica.estimateWaitMillis(nowMillis)
+                            / getWaitRatio(range, replica, openRequests.get(replica))));
+      }
+      return acceptsRequest(best) ? best : null;
+    }
+
+    /** Leaves out the replica at which {@code range} is overdue. */
+    private List<Replica> listHealthiestReplicas(TileRange range) {
+      List<Replica> healthiest = new ArrayList<>();
       int bestRank = Integer.MAX_VALUE;
-      double bestMillis = 0;
-      int start = random.nextInt(candidates.size());
-      for (int index = 0; index < candidates.size(); index++) {
-        Replica replica = candidates.get((start + index) % candidates.size());
-        int rank = peers.isSuspected(replica.address) ? 2 : replica.isOverdue(nowMillis) ? 1 : 0;
-        double millis =
-            replica.estimateWaitMillis(nowMillis)
-                / getWaitRatio(range, replica, openRequests.get(replica));
-        if (replica != range.overdueReplica
-            && (rank < bestRank || (rank == bestRank && millis < bestMillis))) {
-          best = replica;
+      for (Replica replica : range.getUsableReplicas()) {
+        int rank =
+            peers.isSuspected(replica.address) ? 2 : replica.isOverdue(loop.getMillis()) ? 1 : 0;
+        if (replica != range.overdueReplica && rank <= bestRank) {
+          if (rank < bestRank) {
+            healthiest.clear();
+          }
           bestRank = rank;
-          bestMillis = millis;
+          healthiest.add(replica);
         }
       }
-      return best != null && acceptsRequest(best) ? best : null;
+      return healthiest;
     }
 
     private static double getWaitRatio(
         TileRange range, Replica replica, @Nullable Request openRequest) {
       // Where the links are the limit, unequal queues only leave one idle.
       if (replica == range.tile.preferredReplica && !replica.isLinkBound()) {
-        return replica.isDiskBound() ? DISK_PREFERENCE_WAIT_RATIO : PREFERENCE_WAIT_RATIO;
+        return PREFERENCE_WAIT_RATIO;
       }
       // A disk without a measurement gets reads too, since a slow one is found by comparison.
       return replica.getDiskReadMicros() == 0
@@ -264,7 +295,7 @@ final class ReplicaReader {
 
     private boolean acceptsRequest(Replica replica) {
       return pendingBytesByReplica.getOrDefault(replica, 0)
-          < (replica.isDiskBound() ? MAX_JOB_BYTES_PER_BUSY_DISK : MAX_JOB_BYTES_PER_REPLICA);
+          < (replica.readsFromDisk() ? MAX_JOB_BYTES_PER_BUSY_DISK : MAX_JOB_BYTES_PER_REPLICA);
     }
 
     private void completeIfDone() {
@@ -328,7 +359,8 @@ final class ReplicaReader {
 
     boolean hasCapacity(TileRange range) {
       return ranges.size() < MAX_REQUEST_RANGES
-          && storedBytes + range.remainingReadBytes <= MAX_REQUEST_BYTES;
+          && storedBytes + range.remainingUnitBytes <= MAX_REQUEST_BYTES
+          && (!replica.readsFromDisk() || ranges.getLast().hasUnitOf(range));
     }
 
     void addRange(TileRange range) {
@@ -418,9 +450,19 @@ final class ReplicaReader {
       if (length <= 0 || length > source.remaining()) {
         return () -> retryMissingRange(range);
       }
-      Runnable store = range.verifyBytes(source.slice(source.position(), length));
+      ByteBuffer bytes = source.slice(source.position(), length);
       source.position(source.position() + length);
-      return store != null ? () -> storeRange(range, store) : () -> rejectRange(range);
+      Runnable store = range.verifyBytes(bytes);
+      if (store == null) {
+        return () -> rejectRange(range);
+      }
+      if (reads.area == null) {
+        return () -> storeRange(range, length, store);
+      }
+      int position = reads.area.appendBytes(bytes);
+      return position < 0
+          ? () -> reads.abortReads(new PrefetchDroppedException())
+          : () -> storeRange(range, length, () -> range.markPrefetched(position, length));
     }
 
     private void acceptResponse(@Nullable Envelope<ReadBlobsResponse> response, Throwable failure) {
@@ -438,7 +480,7 @@ final class ReplicaReader {
         reads.byteCount += response.payload().getLength();
         int earlierUnreadCount = reads.unreadRangeCount;
         outcomes.forEach(Runnable::run);
-        if (reads.unreadRangeCount < earlierUnreadCount) {
+        if (reads.unreadRangeCount < earlierUnreadCount && reads.area == null) {
           reads.payloads.add(response.payload());
         } else {
           response.payload().close();
@@ -473,11 +515,11 @@ final class ReplicaReader {
       }
     }
 
-    private void storeRange(TileRange range, Runnable store) {
-      if (!range.isRead()) {
+    private void storeRange(TileRange range, int length, Runnable store) {
+      if (reads.needsRange(range)) {
         reads.unreadRangeCount--;
         store.run();
-        reads.freeBytes -= range.getContents().limit();
+        reads.freeBytes -= length;
       }
     }
 
@@ -487,7 +529,7 @@ final class ReplicaReader {
         reads.slowRequests.add(this);
       }
       for (TileRange range : ranges) {
-        if (range.overdueReplica == null) {
+        if (range.overdueReplica == null && reads.needsRange(range)) {
           range.overdueReplica = replica;
           reads.unsentRanges.add(range);
         }
@@ -501,7 +543,7 @@ final class ReplicaReader {
     /** Hedges the ranges that no other replica can serve at this one. Both requests stay valid. */
     private void resendRanges() {
       List<TileRange> unreadRanges =
-          ranges.stream().filter(range -> !range.isRead() && isLastReplica(range)).toList();
+          ranges.stream().filter(range -> reads.needsRange(range) && isLastReplica(range)).toList();
       if (call == null || unreadRanges.isEmpty()) {
         return;
       }

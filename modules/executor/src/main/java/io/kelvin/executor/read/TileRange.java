@@ -25,8 +25,11 @@ abstract sealed class TileRange {
   /** The extent of the disk cache that serves the range, or null if a replica does. */
   @Nullable Extent extent;
 
-  /** The stored bytes of this range and of the later ones in its {@link DiskReads disk read}. */
-  int remainingReadBytes;
+  /** The number of the range's {@link ReadUnits unit}, or 0 for the index. */
+  int unitNumber;
+
+  /** The stored bytes of this range and of the later ones in its unit. */
+  int remainingUnitBytes;
 
   /** How often this node has needed the range lately. */
   float frequency;
@@ -45,10 +48,19 @@ abstract sealed class TileRange {
 
   private @Nullable ByteBuffer contents;
 
+  /** Where a {@link PrefetchBuffer.Area} has the verified bytes, if they are not the contents. */
+  int prefetchPosition = -1;
+
+  int prefetchLength;
+
   private TileRange(TileReplicas tile, int offset, int length) {
     this.tile = tile;
     this.offset = offset;
     this.length = length;
+  }
+
+  boolean hasUnitOf(TileRange other) {
+    return tile == other.tile && unitNumber == other.unitNumber;
   }
 
   List<Replica> getUsableReplicas() {
@@ -72,7 +84,16 @@ abstract sealed class TileRange {
 
   /** Returns whether verified bytes have been stored. */
   boolean isRead() {
-    return contents != null;
+    return contents != null || prefetchPosition >= 0;
+  }
+
+  void markPrefetched(int position, int length) {
+    prefetchPosition = position;
+    prefetchLength = length;
+  }
+
+  int getReadLength() {
+    return contents != null ? contents.limit() : prefetchLength;
   }
 
   ByteBuffer getContents() {
@@ -177,7 +198,8 @@ abstract sealed class TileRange {
     Stream<Columns> splitByEntry() {
       return IntStream.range(firstEntry, endEntry)
           .mapToObj(entry -> new Columns(tile, index, entry, entry + 1))
-          .filter(range -> range.length > 0);
+          .filter(range -> range.length > 0)
+          .peek(range -> range.unitNumber = unitNumber);
     }
 
     @Override

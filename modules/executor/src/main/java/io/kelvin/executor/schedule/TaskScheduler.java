@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -22,6 +23,9 @@ public final class TaskScheduler<T extends TaskScheduler.Task<T>> {
   /** What the scheduler needs to know of a task. */
   public interface Task<T> {
     long getDeadlineMillis();
+
+    /** Returns an estimate of the bytes that the task reads. */
+    long getInputBytes();
 
     String getUser();
 
@@ -64,6 +68,7 @@ public final class TaskScheduler<T extends TaskScheduler.Task<T>> {
   private final class RunningJob {
     final Job<T> job;
     final long deadlineMillis;
+    final long inputBytes;
     final List<WaitingTask> followers = new ArrayList<>();
     final boolean isPromoted;
     boolean isReading = true;
@@ -71,6 +76,7 @@ public final class TaskScheduler<T extends TaskScheduler.Task<T>> {
     RunningJob(List<T> tasks, boolean isPromoted) {
       this.isPromoted = isPromoted;
       job = createJob.apply(tasks);
+      inputBytes = tasks.stream().mapToLong(Task::getInputBytes).sum();
       deadlineMillis = tasks.getFirst().getDeadlineMillis();
     }
 
@@ -98,7 +104,11 @@ public final class TaskScheduler<T extends TaskScheduler.Task<T>> {
     }
   }
 
+  /** Bounds the jobs of a read window whose tasks are tiny. */
+  private static final int MAX_JOBS_PER_SLOT = 16;
+
   private final int slotCount;
+  private final LongSupplier readWindowBytes;
   private final UserShares shares;
   private final Function<List<T>, Job<T>> createJob;
 
@@ -108,8 +118,16 @@ public final class TaskScheduler<T extends TaskScheduler.Task<T>> {
   private final List<RunningJob> runningJobs = new ArrayList<>();
   private boolean isStarting;
 
-  /** A task waits only for the slots of jobs whose deadlines are no later than its own. */
-  public TaskScheduler(int slotCount, UserShares shares, Function<List<T>, Job<T>> createJob) {
+  /**
+   * A task waits only for the slots of jobs whose deadlines are no later than its own. It needs no
+   * slot while its input and theirs are within {@code readWindowBytes}.
+   */
+  public TaskScheduler(
+      int slotCount,
+      LongSupplier readWindowBytes,
+      UserShares shares,
+      Function<List<T>, Job<T>> createJob) {
+    this.readWindowBytes = readWindowBytes;
     this.shares = shares;
     this.slotCount = slotCount;
     this.createJob = createJob;
@@ -208,10 +226,16 @@ public final class TaskScheduler<T extends TaskScheduler.Task<T>> {
 
   private boolean hasSlot(WaitingTask waiting) {
     int usedSlotCount = 0;
+    long inputBytes = waiting.task.getInputBytes();
     for (RunningJob running : runningJobs) {
-      usedSlotCount += running.precedes(waiting) ? 1 : 0;
+      if (running.precedes(waiting)) {
+        usedSlotCount++;
+        inputBytes += running.inputBytes;
+      }
     }
-    return usedSlotCount < slotCount;
+    return usedSlotCount < slotCount
+        || (usedSlotCount < MAX_JOBS_PER_SLOT * slotCount
+            && inputBytes < readWindowBytes.getAsLong());
   }
 
   private void startJob(List<T> tasks, boolean isPromoted) {

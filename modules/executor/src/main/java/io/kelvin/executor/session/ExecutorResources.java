@@ -64,6 +64,17 @@ public record ExecutorResources(
     return TASK_SLOTS_PER_CORE * context.node().getCoreCount();
   }
 
+  /**
+   * Returns the input up to which jobs start without a slot, so that the disks' queues have the
+   * requests of all queries. It is 0 while jobs wait for a scan, since idle nodes can take the
+   * tasks that have not started.
+   */
+  public long getReadWindowBytes() {
+    return taskPool.hasCapacity(0) && !chunkSource.getDiskLoad().isSaturated()
+        ? chunkSource.getPrefetchBytes()
+        : 0;
+  }
+
   public long getNanos() {
     return context.loop().getNanos();
   }

@@ -74,6 +74,11 @@ public final class SlowdownMeter {
         : 0;
   }
 
+  /** Returns whether the latest comparisons showed the node to be slow, and have expired. */
+  public boolean hasSlowdownExpired(long nowMillis) {
+    return isSlow && hasExpired(nowMillis);
+  }
+
   private boolean hasExpired(long nowMillis) {
     return nowMillis - lastComparisonMillis >= expiryPeriodMillis;
   }

@@ -129,15 +129,25 @@ public final class ScanJob implements TaskScheduler.Job<TaskRun> {
     if (bufferBytes > resources.taskPool().getCapacityBytes()) {
       return CompletableFuture.completedFuture(false);
     }
-    return resources
-        .taskPool()
-        .runWithBytes(
-            firstRun.getDeadlineMillis(),
-            bufferBytes,
-            () -> {
-              checkAnyOpen();
-              return lease.readColumns(selection).thenCompose(this::scanInputs);
-            })
+    CompletableFuture<Void> prefetch = CompletableFuture.completedFuture(null);
+    if (bufferBytes <= resources.chunkSource().getPrefetchBytes()) {
+      checkAnyOpen();
+      prefetch = lease.prefetchColumns(selection);
+      // A follower's requests now join this job's in the disks' queues.
+      onCached.run();
+    }
+    return prefetch
+        .thenCompose(
+            _ ->
+                resources
+                    .taskPool()
+                    .runWithBytes(
+                        firstRun.getDeadlineMillis(),
+                        bufferBytes,
+                        () -> {
+                          checkAnyOpen();
+                          return lease.readColumns(selection).thenCompose(this::scanInputs);
+                        }))
         .thenApply(_ -> true);
   }
 

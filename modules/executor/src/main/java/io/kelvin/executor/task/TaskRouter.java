@@ -134,10 +134,13 @@ final class TaskRouter implements BatchSink, AutoCloseable {
     outgoingRowBytes += (long) rowCount * session.layout.accumulator().getRowBytes();
     long maxBytes = session.resources.taskPool().getCapacityBytes();
     if (outgoingRowBytes > maxBytes) {
+      int chunkCount = command.getChunkCountsList().stream().mapToInt(Integer::intValue).sum();
       throw new KelvinException(
           ErrorCode.REFUSED,
-          "the footprints of one task overlap so many cells that their values exceed the %d bytes of buffers; use a coarser grid, a shorter time range, no percentiles, or a larger compute memory budget"
-              .formatted(maxBytes));
+          "%s more than the %d bytes of buffers, because footprints repeat the readings; use a coarser grid, a shorter time range, no percentiles, or a larger compute memory budget"
+              .formatted(
+                  chunkCount == 1 ? "one chunk needs" : "a task of " + chunkCount + " chunks needs",
+                  maxBytes));
     }
   }
 

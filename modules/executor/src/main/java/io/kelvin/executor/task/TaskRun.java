@@ -131,6 +131,11 @@ public final class TaskRun implements TaskScheduler.Task<TaskRun> {
   }
 
   @Override
+  public long getInputBytes() {
+    return command.getInputBytes();
+  }
+
+  @Override
   public String getUser() {
     return session.priority.user();
   }
@@ -183,7 +188,8 @@ public final class TaskRun implements TaskScheduler.Task<TaskRun> {
     }
     return inputBytes
             <= Math.min(MAX_BATCH_BYTES, (long) (MAX_BATCH_POOL_SHARE * (double) poolBytes))
-        && resources.chunkSource().isStorageSlow();
+        && resources.chunkSource().isStorageSlow()
+        && resources.chunkSource().getPrefetchBytes() == 0;
   }
 
   boolean mayShareWith(TaskRun other) {

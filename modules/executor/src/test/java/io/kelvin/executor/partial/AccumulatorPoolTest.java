@@ -8,10 +8,30 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class AccumulatorPoolTest {
   private final AccumulatorPool pool = new AccumulatorPool(8_000, Path.of("unused"));
+
+  @Test
+  void listenerLearnsOfEachChangeOfTheMemoryInUse() {
+    List<Long> unusedBytes = new ArrayList<>();
+    pool.watchUnusedBytes(unusedBytes::add);
+    AccumulatorPool.Account account = pool.openAccount(5_000, 3_000, 100);
+    account.addDenseBytes(2_000);
+    assertTrue(account.tryReserve(500));
+    assertTrue(pool.tryBorrowBytes(1_000));
+    pool.returnBytes(1_000);
+    account.close();
+    account.close();
+    account.release(500);
+    account.addDenseBytes(-2_000);
+    assertEquals(
+        List.of(6_000L, 5_900L, 3_900L, 3_400L, 2_400L, 3_400L, 3_500L, 3_500L, 4_000L, 6_000L),
+        unusedBytes);
+  }
 
   @Test
   void refusalStatesTheNeededAndAvailableBytes() {

@@ -58,6 +58,21 @@ class BlockSpillerTest {
   }
 
   @Test
+  void blockThatIsUpdatedDuringASpillIsSpilledAfterwards() {
+    pool = new AccumulatorPool(2 * layout.getBlockBytes(), directory);
+    table = new PartialTable(layout, pool.openAccount(0, 0));
+    partials = List.of(table.findPartial(0, 1), table.findPartial(1, 1));
+    addReadings(0);
+    assertTrue(pool.tryBorrowBytes(layout.getBlockBytes()));
+    partials
+        .getFirst()
+        .getOrCreateBlock(0)
+        .update(_ -> CompletableFuture.runAsync(() -> addReadings(1)).join());
+    assertEquals(0, table.getAccount().getReservedBytes());
+    assertEquals(1, readCount(0));
+  }
+
+  @Test
   void blockThatHasBeenReadKeepsItsPieces() {
     addReadings(0);
     SharedBlock sealed = partials.getFirst().sealBlocks().get(0);

@@ -59,6 +59,24 @@ class DiskCacheTest {
   }
 
   @Test
+  void prefetchedRangesAreCachedAndCachedOnesAreNotPrefetched() {
+    startCache(SMALL_CACHE_BYTES);
+    reader.source.getPrefetchBuffer().setCapacityBytes(SMALL_CACHE_BYTES);
+    reader.afterPrefetch = () -> {};
+    long expectedBytes = readTiles(1, 2).uncachedBytes();
+    assertEquals(new Demand(expectedBytes, 0), readTiles(1, 2));
+    assertEquals(expectedBytes, storage.servedBytes);
+  }
+
+  @Test
+  void cacheThatIsClearedDuringAPrefetchIsNotRead() {
+    startCache(SMALL_CACHE_BYTES);
+    readTiles(1, 2);
+    reader.afterPrefetch = reader.source::clear;
+    assertEquals(2 * INDEX_RANGE_BYTES, readTiles(1, 2).cachedBytes());
+  }
+
+  @Test
   void overlappingSelectionsReadEachByteFromStorageOnce() {
     startCache(Long.MAX_VALUE);
     long expectedBytes = readTiles(1, 1).uncachedBytes();

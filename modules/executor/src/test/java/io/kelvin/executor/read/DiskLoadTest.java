@@ -101,6 +101,19 @@ class DiskLoadTest {
   }
 
   @Test
+  void stripesOfATileAreSpreadEvenlyWhateverTheOrderOfItsReplicas() {
+    List<Replica> replicas = List.of(reader.getReplica("storage0"), reader.getReplica("storage1"));
+    TileReplicas tile = new TileReplicas(7, replicas);
+    int firstCount = 0;
+    for (int unit = 0; unit < 480; unit++) {
+      Replica replica = tile.chooseDisk(replicas, unit, 0);
+      assertEquals(replica, tile.chooseDisk(replicas.reversed(), unit, 0));
+      firstCount += replica == replicas.getFirst() ? 1 : 0;
+    }
+    assertEquals(240, firstCount, 24);
+  }
+
+  @Test
   void readsAvoidTheDeeperQueue() {
     queueReads(nodes.getFirst(), 500);
     readTile(0);

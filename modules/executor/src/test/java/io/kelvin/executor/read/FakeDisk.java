@@ -52,6 +52,7 @@ final class FakeDisk {
     return ReadBlobsResponse.newBuilder()
         .setDiskWaitingBytes(waitingBytes)
         .setDiskBacklogMillis((waitingReads.size() + (isBusy ? 1 : 0)) * readMillis)
+        .setDiskMeanBacklogMillis(waitingReads.size() * readMillis)
         .setDiskReadMicros(1000 * readMillis)
         .setDiskStallMillis(isBusy ? (int) (clock.getMillis() - readStartMillis) : 0);
   }

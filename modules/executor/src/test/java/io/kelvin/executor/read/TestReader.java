@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the coordinates of {@link FakeStorage}'s tiles as a job does, and checks their bytes. */
 final class TestReader {
@@ -36,6 +37,9 @@ final class TestReader {
 
   long freeIndexPoolBytes = Integer.MAX_VALUE;
   List<String> addresses;
+
+  /** If set, the columns are prefetched, and this runs before they are read. */
+  @Nullable Runnable afterPrefetch;
 
   private final FakeLoop clock;
 
@@ -74,6 +78,11 @@ final class TestReader {
     lease.expectSparseBuckets();
     return lease
         .readIndexes(List.of(task.build()))
+        .thenCompose(
+            _ ->
+                afterPrefetch == null
+                    ? CompletableFuture.completedFuture(null)
+                    : lease.prefetchColumns(selection).thenRun(afterPrefetch))
         .thenCompose(_ -> lease.readColumns(selection))
         .thenApply(
             chunks -> {

@@ -17,6 +17,11 @@ class TaskSchedulerTest {
   private record NamedTask(String name, long getDeadlineMillis)
       implements TaskScheduler.Task<NamedTask> {
     @Override
+    public long getInputBytes() {
+      return 10;
+    }
+
+    @Override
     public String getUser() {
       return "ada";
     }
@@ -37,7 +42,8 @@ class TaskSchedulerTest {
   private final Map<String, Supplier<List<NamedTask>>> followerLists = new HashMap<>();
   private final Map<String, Runnable> cacheCallbacks = new HashMap<>();
   private final UserShares shares = new UserShares(() -> 0);
-  private TaskScheduler<NamedTask> scheduler = new TaskScheduler<>(1, shares, NamedJob::new);
+  private TaskScheduler<NamedTask> scheduler =
+      new TaskScheduler<>(1, () -> 0, shares, NamedJob::new);
 
   @Test
   void startsTasksByDeadlineAndThenByArrival() {
@@ -56,6 +62,15 @@ class TaskSchedulerTest {
     submitTask("c", 1);
     submitTask("d", 1);
     assertEquals(List.of("a", "c"), List.copyOf(jobs.keySet()));
+  }
+
+  @Test
+  void tasksStartWithoutASlotWhileTheirInputFitsTheReadWindow() {
+    scheduler = new TaskScheduler<>(1, () -> 35, shares, NamedJob::new);
+    List.of("a", "b", "c", "d").forEach(name -> submitTask(name, 0));
+    assertEquals(List.of("a", "b", "c"), List.copyOf(jobs.keySet()));
+    jobs.get("b").complete(true);
+    assertEquals("d", List.copyOf(jobs.keySet()).getLast());
   }
 
   @Test
@@ -83,6 +98,7 @@ class TaskSchedulerTest {
     scheduler =
         new TaskScheduler<>(
             1,
+            () -> 0,
             shares,
             tasks -> {
               if (tasks.getFirst().name().equals("a")) {
@@ -118,7 +134,7 @@ class TaskSchedulerTest {
 
   @Test
   void followerWaitsForTheReadsOfEachEarlierJobButNotForItsScan() {
-    scheduler = new TaskScheduler<>(9, shares, NamedJob::new);
+    scheduler = new TaskScheduler<>(9, () -> 0, shares, NamedJob::new);
     submitTask("a", 0);
     submitTask("b", 0);
     submitTask("c<a<b", 1);
@@ -133,7 +149,7 @@ class TaskSchedulerTest {
 
   @Test
   void followerDoesNotWaitForALaterJobOrAFailedOne() {
-    scheduler = new TaskScheduler<>(9, shares, NamedJob::new);
+    scheduler = new TaskScheduler<>(9, () -> 0, shares, NamedJob::new);
     submitTask("a", 5);
     submitTask("b<a", 6);
     submitTask("c<a", 4);

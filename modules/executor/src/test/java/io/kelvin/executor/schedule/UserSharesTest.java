@@ -19,7 +19,8 @@ class UserSharesTest {
 
   private final FakeLoop clock = new FakeLoop();
   private final UserShares shares = new UserShares(clock::getMillis);
-  private final TaskScheduler<UserTask> scheduler = new TaskScheduler<>(1, shares, TimedJob::new);
+  private final TaskScheduler<UserTask> scheduler =
+      new TaskScheduler<>(1, () -> 0, shares, TimedJob::new);
   private final Map<String, Integer> finishedCounts = new HashMap<>();
   private final List<List<UserTask>> startedJobs = new ArrayList<>();
 
@@ -92,6 +93,11 @@ class UserSharesTest {
     @Override
     public long getDeadlineMillis() {
       return deadlineMillis - (isPromoted ? UserShares.PROMOTION_MILLIS : 0);
+    }
+
+    @Override
+    public long getInputBytes() {
+      return 10;
     }
 
     @Override

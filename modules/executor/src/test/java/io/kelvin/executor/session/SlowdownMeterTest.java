@@ -1,6 +1,8 @@
 package io.kelvin.executor.session;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.kelvin.protocol.proto.ScanComparison;
 import org.junit.jupiter.api.Test;
@@ -36,6 +38,16 @@ class SlowdownMeterTest {
     recordScans(1, 500, 100, 100);
     assertEquals(5, meter.getSlowdown(nowMillis + 59_999));
     assertEquals(0, meter.getSlowdown(nowMillis + 60_000));
+  }
+
+  @Test
+  void expiredStatusIsReportedUntilTheNextComparison() {
+    recordScans(5, 500, 100, 100);
+    assertFalse(meter.hasSlowdownExpired(nowMillis));
+    nowMillis += 30_000;
+    assertTrue(meter.hasSlowdownExpired(nowMillis));
+    recordScans(1, 100, 100, 100);
+    assertFalse(meter.hasSlowdownExpired(nowMillis + 30_000));
   }
 
   private void recordScans(

@@ -80,6 +80,7 @@ class ScanJobTest {
   private final TaskScheduler<TaskRun> scheduler =
       new TaskScheduler<>(
           ExecutorResources.getTaskSlotCount(resources.context()),
+          () -> 0,
           resources.userShares(),
           ScanJob::new);
 
@@ -250,13 +251,14 @@ class ScanJobTest {
         resources.taskPool().getCapacityBytes()
             / run.session.layout.accumulator().getRowBytes()
             / batch.count;
-    try (TaskRouter router = new TaskRouter(run.session, run.command, List.of())) {
+    RunTask oneChunk = run.command.toBuilder().clearChunkCounts().addChunkCounts(1).build();
+    try (TaskRouter router = new TaskRouter(run.session, oneChunk, List.of())) {
       for (long index = 0; index < batchCount; index++) {
         router.accept(0, batch);
       }
-      assertEquals(
-          ErrorCode.REFUSED,
-          assertThrows(KelvinException.class, () -> router.accept(0, batch)).getCode());
+      KelvinException error = assertThrows(KelvinException.class, () -> router.accept(0, batch));
+      assertEquals(ErrorCode.REFUSED, error.getCode());
+      assertTrue(error.getMessage().startsWith("one chunk needs"), error.getMessage());
     }
   }
 

@@ -86,6 +86,19 @@ class BlockRepairTest {
   }
 
   @Test
+  void lossIsNotConfirmedWhileADrainingNodeWithAReplicaRestarts() {
+    second.kill();
+    getLeader().membership().setDraining(getMember(second), true);
+    BlockScenarios.corruptColumn(first, tile, "sst");
+    first.kill();
+    first.disk.quarantine(key);
+    first.start();
+    waitForPartialFiles();
+    assertFalse(isLossConfirmed());
+    cluster.clock.runUntil(this::isLossConfirmed, TIMEOUT_MILLIS);
+  }
+
+  @Test
   void partialFilesSurviveTheLossOfOneDiskAfterAnother() {
     loseBlock();
     long lostBytes = listDamagedTiles().getFirst().lostBytes();
@@ -239,6 +252,11 @@ class BlockRepairTest {
     for (Node holder : listDamagedTiles().getFirst().holders()) {
       assertTrue(((SimulatedDataNode) cluster.getNode(holder.getId())).disk.hasPartialFile(key));
     }
+  }
+
+  private boolean isLossConfirmed() {
+    var request = LocateTilesRequest.newBuilder().addBlobIds(tile.getBlobId()).build();
+    return getLeader().replication().locateTiles(request).getTiles(0).getIsLossConfirmed();
   }
 
   private long countIntactCopies() {

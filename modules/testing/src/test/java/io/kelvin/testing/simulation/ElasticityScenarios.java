@@ -2,6 +2,7 @@ package io.kelvin.testing.simulation;
 
 import io.kelvin.fakes.FakeNetwork.Call;
 import io.kelvin.protocol.proto.AttemptReport;
+import io.kelvin.protocol.proto.ContributeRequest;
 import io.kelvin.protocol.proto.ExecutorCommand;
 import io.kelvin.protocol.proto.SyncRequest;
 import io.kelvin.protocol.proto.SyncResponse;
@@ -9,6 +10,8 @@ import java.util.List;
 
 /** Queries that grow onto nodes that join, and that leave a slow node. */
 final class ElasticityScenarios {
+  private static final long MAX_STATUS_EXPIRY_MILLIS = 480_000;
+
   static final List<DirectedScenario> ALL =
       List.of(
           new DirectedScenario(ElasticityScenarios::waitForAddedNode, RecoveryPath.NODE_ADDED),
@@ -20,7 +23,9 @@ final class ElasticityScenarios {
               RecoveryPath.NODE_ADDED,
               RecoveryPath.PARTIALS_ADOPTED),
           new DirectedScenario(
-              ElasticityScenarios::waitForSlicesOnFastNodes, RecoveryPath.SLOW_NODE_AVOIDED),
+              context -> waitForSlicesOnFastNodes(context, false), RecoveryPath.SLOW_NODE_AVOIDED),
+          new DirectedScenario(
+              context -> waitForSlicesOnFastNodes(context, true), RecoveryPath.SLOW_NODE_AVOIDED),
           new DirectedScenario(
               context -> {
                 slowOneNode(context);
@@ -50,11 +55,20 @@ final class ElasticityScenarios {
   }
 
   /** Once a node is known to be slow, a further query has it finish no slice. */
-  private static void waitForSlicesOnFastNodes(ScenarioContext context) {
+  private static void waitForSlicesOnFastNodes(ScenarioContext context, boolean isStatusExpired) {
     SimulatedComputeNode slowNode = slowOneNode(context);
-    context.submitQuery(DirectedQueries.PARTITIONED);
+    QueryClient firstClient = context.submitQuery(DirectedQueries.PARTITIONED);
     context.waitForPath(RecoveryPath.SLOW_NODE_AVOIDED);
-    QueryClient client = context.submitQuery(DirectedQueries.REPLICATED);
+    if (isStatusExpired) {
+      context.waitUntil("the end of the first query", firstClient::hasEnded);
+      context.cluster.clock.runFor(MAX_STATUS_EXPIRY_MILLIS);
+      context.forbidRequests(
+          "a contribution to the slow node " + slowNode,
+          call -> call.to().equals(slowNode.id) && call.request() instanceof ContributeRequest);
+    }
+    QueryClient client =
+        context.submitQuery(
+            isStatusExpired ? DirectedQueries.PARTITIONED : DirectedQueries.REPLICATED);
     context.forbidRequests(
         "a slice for the slow node " + slowNode,
         call ->

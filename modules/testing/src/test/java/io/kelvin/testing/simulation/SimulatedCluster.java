@@ -11,6 +11,7 @@ import io.kelvin.fakes.FakeLoop;
 import io.kelvin.fakes.FakeNetwork;
 import io.kelvin.fakes.FakeProcess;
 import io.kelvin.fakes.FakeRaftGroup;
+import io.kelvin.protocol.FeatureLevels;
 import io.kelvin.protocol.proto.BlobKind;
 import io.kelvin.protocol.proto.Command;
 import io.kelvin.protocol.proto.CommandResult;
@@ -54,6 +55,7 @@ final class SimulatedCluster {
   boolean hasWholeUnits;
 
   CompactionOptions compactionOptions = CompactionOptions.DEFAULT;
+  int maxFeatureLevel = FeatureLevels.SEGMENTS;
 
   final Trace trace;
   final NetworkConditions conditions;

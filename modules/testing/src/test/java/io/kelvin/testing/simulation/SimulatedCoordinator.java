@@ -7,7 +7,6 @@ import io.kelvin.coordinator.leader.Coordinator;
 import io.kelvin.coordinator.term.AbsenceTimeouts;
 import io.kelvin.coordinator.term.LeaderOptions;
 import io.kelvin.coordinator.term.LeaderTerm;
-import io.kelvin.protocol.FeatureLevels;
 import io.kelvin.protocol.proto.Command;
 import io.kelvin.protocol.proto.CommandResult;
 import io.kelvin.protocol.proto.UserLimits;
@@ -39,7 +38,7 @@ final class SimulatedCoordinator extends SimulatedNode {
             RESULT_RETENTION_MILLIS,
             UPLOAD_TIMEOUT_MILLIS,
             new AbsenceTimeouts(REPAIR_GRACE_MILLIS, 0),
-            FeatureLevels.SEGMENTS,
+            cluster.maxFeatureLevel,
             1L << 30,
             cluster.compactionOptions,
             UserLimits.getDefaultInstance());

@@ -2,7 +2,6 @@ package io.kelvin.testing.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.kelvin.fakes.KnownBugs;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -20,9 +19,8 @@ class UndetectedFaultTest {
   @Test
   void uploadsLeaveAHungDiskOnceItIsDetected() {
     new Simulation(0, new DirectedScenario(this::ingestWithHungDisk), directory, false).run();
-    KnownBugs.expectFailure(
-        "K15",
-        ingestMillis > MAX_INGEST_MILLIS,
+    assertTrue(
+        ingestMillis <= MAX_INGEST_MILLIS,
         "uploads waited " + ingestMillis + " ms for a hung disk");
   }
 

@@ -40,7 +40,7 @@ public final class HttpServer implements AutoCloseable {
     this(threads, bindAddress, tls, handler, UnauthenticatedConnections.getDefaultCapacityBytes());
   }
 
-  HttpServer(
+  public HttpServer(
       IoThreads threads,
       HostPort bindAddress,
       @Nullable TlsFiles tls,
