@@ -25,6 +25,7 @@ One file per design decision, with every option, its numbers and the wrong guess
 - [Sparse blocks, and the accumulators on a mixed archive](sparse-blocks.md)
 - [Bounding a compute node's heap and resident memory](heap-bounds.md)
 - [What locality costs on one machine](one-machine-cost.md)
+- [Where the time goes on 243 machines](observatory.md)
 - [Where the accumulators' time goes](accumulator-costs.md)
 - [The scan and the compilers on a mixed archive](archive-scan.md)
 - [Mapping from quanta and axes, and comparing packed keys](scan-structure.md)
@@ -109,12 +110,15 @@ One file per design decision, with every option, its numbers and the wrong guess
 - [Segments](segments.md)
 - [The checks of compaction](compaction-checks.md)
 - [Compaction by default](compaction-by-default.md)
+- [Compaction's minimum share](compaction-share.md)
 - [Full-size disk reads](full-reads.md)
+- [The read window: sharing reads in the disks' queues](read-window.md)
 - [A denser codec at compaction](dense-codec.md)
 
 ## The catalog
 
 - [The catalog's layout in memory](catalog-layout.md)
+- [Dividing a coordinator's heap](coordinator-memory.md)
 - [The leader decides on a commit, and the log holds the outcome](commit-decisions.md)
 - [Raft's transport, commit latency and timeouts](raft-latency.md)
 - [Linearizable reads](raft-reads.md)
@@ -145,6 +149,7 @@ One file per design decision, with every option, its numbers and the wrong guess
 - [What running the operator's procedures showed](operator-procedures.md)
 - [Bottlenecks beyond 30 nodes](scaling.md)
 - [What the correctness fixes cost](fix-costs.md)
+- [Earlier benchmark runs](benchmark-history.md)
 - [The first complete version against release 0.2.0](first-version.md)
 - [One queue for CI](ci-queue.md)
 - [The roofline of the archive day](day-roofline.md)

@@ -13,11 +13,11 @@ effect, three steps printed "passed" without `../shared`, and a Java expected fa
 | Choice | Instead of | Why |
 |---|---|---|
 | Pinned cores | A count of cores | The simulation and Error Prone take every core that they see, and would starve a cluster whose test has timeouts |
-| No job passes one that waits for cores | Backfilling | Simpler, and a wide job cannot starve. The price is idle cores before a wide job, so jobs are narrow |
+| No job passes a waiting one of over 4 cores | Passing none, or any | A wide job cannot starve. In a model with the recorded durations, passing narrow jobs saves 4% |
 | Surefire per job, with `compile` made a no-op | JUnit's console launcher | The test JVM's options stay in `pom.xml` alone. Maven 3.8 resolves sibling modules only after their `compile` phase |
 | Lint on a copy of the tree | Lint before the tests | It deletes `target`, and takes 560 s of CPU |
 | The simulation as one job | Shards | It needs only 750 to 1,100 s of CPU, and "some seed reaches each path" needs no merge step |
-| A network namespace per job | Shared loopback ports | Tests stop a node and restart it on its port, which another job can take meanwhile. This is by reasoning; no collision was seen |
+| A network namespace per job | Shared loopback ports | Tests stop a node and restart it on its port, which another job can take meanwhile. The upgrade jobs lacked one while they built their releases, and a launcher found its port in use |
 | An environment variable marks a job's processes | A process group | `cluster start` puts nodes in their own sessions |
 | A pytest file per job | A test per job | Tests of a file share a cluster, whose start costs 70 s of CPU |
 
@@ -49,6 +49,36 @@ run of e6ed561a took 970 s beside other work, at a load average of about 90.
 
 On two cores the jobs run one by one. A part was checked there, from a fresh clone: the build, three Java modules and a cluster test took 312 s.
 The CPU time alone puts a full run there at over two hours.
+
+## The goal of 15 minutes is missed
+
+With 0.6.0, CI took 26 minutes. 15 minutes on 32 cores are 28,800 core-seconds, and the tests need more CPU than that.
+
+| Change | Gain by itself |
+|---|---|
+| One job builds the releases, which 14 jobs built for themselves | All six take 263 s of CPU |
+| [No warm-up in a small local cluster](unreleased/features/small-cluster-start.md) | 65 s of CPU per start, of which the first ingest and queries spend 20 to 45 s again. The releases still warm up |
+| Two jobs of the upgrade, Python, sources and samples groups share four cores | The upgrade jobs use 72% of what they reserve |
+| The tools are installed during the build | Not measured; the installation takes about 70 s |
+
+A run of 13fee450 shared the machine with other work, at a load average of about 150, so its seconds are too long. After 1,530 s, the 98 longest of 179 jobs had
+ended, and 28 to 32 cores had been reserved throughout. Those jobs alone used 26,900 s of CPU, which is 14 minutes of all cores.
+
+| Jobs that had ended | Reserved core-seconds | CPU seconds |
+|---|---|---|
+| `upgrade` (15) | 11,240 | 8,038 |
+| `scenarios` (35) | 10,724 | 7,557 |
+| `java` (6) | 6,290 | 3,487 |
+| `python` (15) | 5,074 | 2,485 |
+| `operations` (8) | 3,214 | 1,632 |
+
+No order of the jobs can meet the goal, so the product's processes must start more cheaply:
+
+| Option | Measured | Verdict |
+|---|---|---|
+| A class archive for `kelvin ingest` | A small file takes 2.6 s of CPU instead of 3.6. An AOT cache cannot be created | Not built; it needs a training run without a cluster |
+| A class archive for coordinators | They are 18 of the 21 CPU-seconds of a cluster's start; the gain was not measured | Not built |
+| Lint with C1 only | 494 s of CPU against 521, and 415 with the parallel collector too; one run each | Dropped: under 1% of CI |
 
 ## Wrong guesses
 

@@ -80,6 +80,19 @@ An independent tester (a model) tried 64 sets of files, and these rules failed:
 | The first 8 variables are compared | Two runs with 9 static fields were a conflict | Variables with different ranges come first |
 | A reference time counts only as a variable | cfgrib names it `time`, so runs that share most steps were a conflict, unlike in 4cb9b28 | Its hash is `:reference_time`. It counts only if the periods differ, since no query can select by it |
 
+## Dense readings
+
+Each probe scanned the sampled readings of its cell of 1/2048°, and updated two hash maps per partner. The promise audit measured 72 s for 40,000 readings within
+0.00002°. A profile with many values at one position, and an image with pixels of centimetres, have the same cost.
+
+| Option | Verdict |
+|---|---|
+| Remove a reading from its cell once it is matched | Not built. Readings just beyond the tolerance are never removed, and equal values need a second search |
+| Cells as small as the tolerance | Not built. Two clusters in neighbouring cells are still compared pairwise |
+| A k-d tree per time, which skips matched subtrees (chosen) | 4,096 sampled readings against 500,000 probes: 0.1 s if all match, and 3.2 s if all are just beyond the tolerance |
+
+`PartnerSearch` is that tree. A second one, keyed by time and values, finds the partners with equal values. The bit filter of cells still ends most probes.
+
 ## Cost
 
 On 8 cores of a machine with a load average of 45 to 185, which dominates the differences. Seconds for `kelvin ingest` into a new local cluster, in the order of the runs:

@@ -42,3 +42,8 @@ The changes were not measured apart.
 | The same after 20 s | This | 0.41 | 0.84, 0.78, 0.49, 0.50, 0.50; 36 remained |
 
 The effect on a day of many users was not measured. They share fewer scans while one of them is behind.
+
+## A victim took its memory back
+
+When both users had one running query, the victim and the preempting query had the same turn, and the victim's earlier deadline put it first. It was granted the memory that it had just yielded, and
+preempted again: queries yielded 311 times in one simulated seed. A query that has preempted now precedes all others in the queue. `AdmissionTest` has the case.

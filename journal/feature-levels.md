@@ -48,7 +48,7 @@ Result packs have no new format, so nothing there depends on the level. A restor
 
 ## Not done
 
-- Releases before 0.6.0 cannot run with any other. No two real builds have run together yet: the rolling upgrade is tested with one build and two caps.
+- Releases before 0.6.0 cannot run with any other. `upgrade/test_rolling_upgrade` runs 0.6.0 beside this build, without load; under load the rolling upgrade is tested with one build and two caps.
 - `raft/log-identity` is rewritten at the first start, whatever the level, so there is no downgrade even at level 1.
 - At level 1, drivers still write kept states, which no record describes.
 - If all old nodes are down for longer than their timeout, the level rises without them.

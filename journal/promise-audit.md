@@ -1,5 +1,92 @@
 # Promise audit
 
+## The audit of f8982e4f
+
+**Commits checked: `c8cf613a` and `f8982e4f`, with caches, compaction and the new query forms. No run had a wrong grid, a lost tile or a failed query. Two of 14 runs had one
+violation each: [the first compaction did not end within 180 s](#finding-elections-still-starve-the-first-compaction), which is not fixed.**
+Between the commits, only the warm-up and the failure of a compaction beside an unrecoverable segment changed. The check was made by a model that wrote none of the engine.
+
+### Counts
+
+Each run was made once, up to six at a time, on 4 to 7 of 32 cores each, at a load average of 60 to 200.
+
+| `tests/faults/run` | Commit | Faults | Requests | Commits | Results | Compactions (longest) | Violations |
+|---|---|---|---|---|---|---|---|
+| `random --dataset large --seconds 270 --seed 6201` | `c8cf613a` | 136 | 17,564 | 727 | 92 | 12 (71 s) | 0 |
+| The same | `f8982e4f` | 139 | 12,625 | 696 | 86 | 9 (over 180 s) | **1** |
+| `random --tls --replicas 3 --seconds 240 --seed 6205` | `c8cf613a` | 73 | 8,911 | 338 | 70 | 4 (over 180 s) | **1** |
+| The same | `f8982e4f` | 88 | 10,232 | 461 | 83 | 8 (103 s) | 0 |
+| `random --seconds 200 --seed 7308` | `f8982e4f` | 115 | 14,259 | 522 | 154 | 13 (49 s) | 0 |
+| `random --tls --replicas 3 --seconds 170 --seed 7310` | `f8982e4f` | 109 | 16,754 | 498 | 245 | 13 (42 s) | 0 |
+| `reuse --seconds 180 --seed 7304` | `c8cf613a` | 85 | 24,488 | 151 | 1,084 | 0 | 0 |
+| **Total** | | **745** | **104,833** | **3,393** | **1,814** | **59** | **2** |
+
+My timeout ended seed 7304 while its checker ran. `tests/faults/run check` then checked its complete history.
+
+A temporary driver, which is not in the repository, ran the queries of `tests/random_queries` from 6 to 14 clients on the fault harness's cluster, under its injector. One writer
+replaced, deleted and pinned, and a client compacted continuously. Further queries filled most of a node's accumulators, or were mostly empty. **Every result was compared with NumPy's
+for the tiles of its snapshot.** The throttled disks were those of `benchmarks/hard_disks.py`, with 400 KB per request and 2 MiB of page cache.
+
+| Seed | Commit | Disk requests per second | Memory; cache | Faults | Results | After a loss | Prefetches; drops | Violations |
+|---|---|---|---|---|---|---|---|---|
+| 7301 | `c8cf613a` | 25 | 32 MiB; 4 MiB | 69 | 264 | 62 | 14,883; 3 | 0 |
+| 7302 | `c8cf613a` | 40 | 16 MiB; none | 87 | 158 | 64 | Not counted | 0 |
+| 7305 | `c8cf613a` | 30 | 16 MiB; none | 57 | 126 | 37 | 15,325; 153 | 0 |
+| 7306, uncompacted | `c8cf613a` | 40 | 24 MiB; 6 MiB | 63 | 170 | 38 | 7,307; 138 | 0 |
+| 7309 | `f8982e4f` | 40 | 24 MiB; 6 MiB | 53 | 131 | 32 | 14,761; 2 | 0 |
+| 7303, with a restore | `c8cf613a` | tmpfs | 32 MiB; default | 118 | 222 | 40 | Not counted | 0 |
+| 7307, with a restore | `f8982e4f` | tmpfs | 16 MiB; default | 89 | 92 | 24 | Not counted | 0 |
+| **Total** | | | | **536** | **1,163** | **297** | **52,276; 296** | **0** |
+
+Prefetches and drops are the calls of `Prefetch.restoreContents` and `PrefetchBuffer.dropLatestArea`, by the flight recorder's method timing. No statistic of the engine shows them.
+
+| Source | Promise | Evidence |
+|---|---|---|
+| P1 | Exact results under faults | All 2,977 results. Of the driver's, 255 ran in passes, 70 spilled and 727 had cache hits |
+| P2, P3 | Two replicas; one snapshot | The checker's histories, with 814 delayed retries. The driver's 100 commits and 44 deletions, and its final tile lists |
+| P4 | No partial grid; no failure under tolerated faults | No query failed for a fault, and the driver's longest wait was 84 s. The checker files the two compactions under this rule |
+| P5 | Refused or queued with a reason | 59 refusals with sizes in the driver's runs; 953 queries seen queued with a reason in the others. No node ran out of memory |
+| Reads | The read window changes no result, and cancellation releases memory | 849 results from throttled disks, beside kills, pauses, partitions, wipes and flipped bits. The driver cancelled 218 queries, and nothing stayed reserved |
+| Groups, zones, aggregates | Exact under faults | 385 results with `group_by`, 314 with zones, 161 with `mode` and 119 with `regression`. 80, 66, 44 and 37 of them lost a node or driver, and 25, 12, 13 and 11 of those ran while a compute node was killed |
+| Snapshots | A pin keeps its bits through deletion, compaction, elections and restores | 314 results on 58 pins, with a retention of 10 s, 32 unpins, 116 compactions and 2 restores. Each remaining pin was queried again without caches |
+| Snapshots | Provenance lists the snapshot's tiles | The ids and versions of 37 lists |
+| Results | An output is complete or absent, and a download resumes | 256 sharded, 242 plain Zarr and 177 NetCDF outputs; 37 had merged chunks. 147 downloads were killed once they had written files, and repeated |
+| Compaction | A minimum share under any query load | Every run with compaction had swaps during its faults, except seed 6205 on `c8cf613a`; see the finding |
+
+The rehearsal reported a tile that provenance omitted. Its only reading had an invalid coordinate, so the driver was wrong.
+
+### Finding: elections still starve the first compaction
+
+Each new leader starts the batch again, as the [known issues](../docs/known-issues.md) say. The [minimum share](compaction-share.md) made that rarer: the last audit had no swap during the
+faults in four runs of `random`, and this one had them in five of six. But each of the two old seeds failed in one of its two runs, so **a pass of either shows no cure**, and
+`random_faults` can fail in the same way on a busy machine.
+
+| Run | First swap | Leaders until then | The batch that finished |
+|---|---|---|---|
+| Seed 6201 on `f8982e4f` | After 184 s | 10, of 9 to 38 s each | 17 MB in 6 s |
+| Seed 6205 on `c8cf613a` | After 240 s | 9, of up to 79 s | 6 MB in 15 s |
+
+Tasks also failed on killed nodes and full disks. In the second run a node's restart took up to 81 s, so it was short of CPU. How the time divides among these causes was not measured.
+
+### The corrected comparison of zones
+
+`0f68f4e8` and `20d660fc` changed the expected results of `tests/random_queries`, and both are right. On a lattice of half degrees, the corrected function equals the even-odd rule in
+integers for 75 boxes, some at the poles. But the first also rotated the stars, so no reading has the latitude or longitude of an unclipped vertex any more. I checked that case on `c8cf613a`:
+
+| Check | Outcome |
+|---|---|
+| 300 polygons with integer vertices, many self-intersecting, with 11,909 readings on their edges | 293 have the exact count and sum. Seven differ by one reading: six at the north pole, and one exactly on a slanted edge, which I attribute to rounding |
+| 324 triangles that cover the globe, in both winding orders | Their counts and sums add up to those of all 259,920 readings, so shared edges share no reading |
+
+### Not covered
+
+- Real hard disks, power loss and torn writes. The throttled runs had no full or rolled-back disk, at most 60 tiles, 4 disks, and compute nodes of at most 32 MiB. Only 2 of the drops were on `f8982e4f`.
+- The archive's day of queries and T20, and any comparison with a run without faults.
+- A regression or variance was exact in about 40 cells of each result; elsewhere only its count or its empty cells were compared.
+- A restore from a backup older than a pin, an unpin or a compaction: the load paused, and the backup was current. Uploaded zone geometry, CSV, GeoTIFF, and GDAL as the reader of shards.
+- The driver did not check that a snapshot has no later write; the checker did for its own queries.
+- The directed scenarios, faults longer than 6 s or beyond the tolerance, racks, clock skew, several users, upgrades, the new input formats, back-pressure of ingest, and coordinators' memory.
+
 ## The audit of 7bf4f6d1
 
 **Commit checked: `7bf4f6d1`, with caches, and with compaction into tile format 4. No run had a wrong grid or a lost tile. Two of six runs had one
@@ -39,7 +126,7 @@ Each new leader starts the batch again. Elections are not the only cause, since 
 took 26 s for 17 MB and 62 s for 6 MB. With 2 query clients, the first batch of 6 MB took 1.4 s. The likely cause is the limit of one task with a pause of 1 s
 while a query waits for memory; that was not verified.
 
-So on a busy machine **`random` checks no swap under faults**, even when it passes. The evidence for swaps is from seeds 6202 and 6204, and from 6104 before
+[The cause and the fix](compaction-share.md) came later. So on a busy machine **`random` checks no swap under faults**, even when it passes. The evidence for swaps is from seeds 6202 and 6204, and from 6104 before
 the last changes (41 swaps, 89 faults, no violation).
 
 ### Attempts to break compaction

@@ -71,3 +71,17 @@ The profiles save no compilation, so the seven `--add-exports` that the boot cla
 The day scans 4.1 billion readings. The workers take 12 ns for each, and all roles together 55, against a target of 10. **That target is missed.** No method
 has more than 5% of the workers' time. The event loops and network threads have flat profiles too: a third of the latter is the kernel, mostly wake-ups.
 A node gets about 75 tasks in these 60 queries, so its code is rarely in the processor's caches. Storage nodes and the leader have no warm-up.
+
+## When the timeout cuts the warm-up short
+
+On a slower processor (Intel Xeon, loaded), the kernels alone took the whole 30 s that the cold day allows 40 nodes on 32 cores, so no node ran the queries. With a timeout of 50 s, the
+same 60 queries took 161 core-seconds instead of 266, and 12.9 s instead of 14.3. Busy cores also cost disk reads, because a query that waits for a core is not in the [disks' queues](read-window.md).
+
+| CPU seconds of one node there, summed | Before | With the tiles written by the build |
+|---|---|---|
+| Generating, encoding and transcoding the tiles | 6.2 | 0.4 |
+| The kernels; the first 3 of their 48 rounds take three quarters | 23.4 | 15.1 |
+| 100 and 200 queries | 36.0, 41.6 | 25.7, 30.7 |
+
+The build now writes the tiles. The queries start after 12 of the kernels' 48 rounds, which have 87% of their cost, and the remaining rounds follow.
+Giving the kernels 60% of the timeout instead was wrong on a starved machine: they had 2 rounds, and the workers and C2 then took 151 core-seconds instead of 110.

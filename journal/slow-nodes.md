@@ -28,6 +28,13 @@ Eviction alone would redo the node's share. So the node first only loses its wai
 another node, without reserved memory. Pairs that are bound stay bound, so coverage stays disjoint and no new rule is needed for exactly-once. Eviction follows once
 the query has waited only for that node for as long as the redo would take, which at most doubles the better choice.
 
+Seed 467 of the compaction simulation later showed two gaps, on two nodes of which one was measured as four to seven times slower. Queries took 310 s, and the last did not end in time.
+
+- **The status expired while the node only finished slices,** which no comparison measures. It then counted as fast for minutes. A node now reports an expired status, and gets tasks but no slices until one has been compared.
+- **The query never counted as waiting only for the slow node,** because the other node had slices of its own queued behind those that fetched from it. Only a node's first slice counts now.
+
+With both, the seed's last query ends at 380 s of virtual time; they were not measured apart. The same trace had [a livelock of preemption](fair-shares.md#a-victim-took-its-memory-back), and with that fix too it ends at 262 s.
+
 ## Growing
 
 An added node is opened like a replacement, and steals tasks. The driver first raises its plan's memory for the larger node count. Growth stops while any query is

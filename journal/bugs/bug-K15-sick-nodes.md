@@ -46,11 +46,17 @@ Real processes, `tbf` at 1 Mbit/s in both directions, and queries of about 3 MB:
 | 400 ms | Failed after 55 s; succeeded in 106 s | Two simultaneous queries of twice the size succeeded in 121 s |
 | 2 s | Failed after 175 and 65 s | Succeeded in 92 and 30 s |
 
+## Uploads waited for a hung disk (fixed)
+
+The node knew within 4 s, but only told the leader, so running uploads waited for their timeout of 20 s. During its first attempt an upload now asks the node each second (`check_writes`).
+The node refuses once its write probe has been overdue, and it has stored no blob, for 4 s. A slow disk that completes tiles therefore keeps its uploads, and later attempts do not ask, so the only
+possible target is still used. A release without that method answers `unavailable`, which is ignored. `UndetectedFaultTest` has the case.
+On real processes, with one of three disks frozen by `fsfreeze`, generating 8 tiles took 23.4 s before and 5.2 s after, in one run each.
+
 ## Open
 
-- Work that a node has before its fault is detected stays there. Such queries took up to 93 s instead of about 1, and an upload's timeout is 20 s.
+- Work that a compute node has before its slow link is detected stays there. Such queries took up to 93 s instead of about 1.
   `tests/known_bugs/test_slow_link.py` shows a delay of over 5 s, and is marked as expected to fail.
-  So is `UndetectedFaultTest`, in which uploads wait for a hung disk for 20 s of virtual time.
 - By the code, a second replica goes to a hung disk on another host rather than to the first one's host, until the node is `disk_fault` after 60 s.
 
 These delays break no promise of the guarantees, which say that "a tolerated one costs only time" and "No time limit is promised".

@@ -63,3 +63,7 @@ acknowledgement was 1.8 s. The leader did not change, and no node exited. This w
 An independent tester (a model): On c59ad42c, the fix held for 6 uploaders on slow disks and a killed relay; 200 uploaders were not tried.
 
 An independent tester (a model): On 8f3705ca, 48 tiles of 10 MB succeeded in 114 s over a link of 40 Mbit/s, with one relay paused midway.
+
+## 1,000 nodes (open)
+
+The cluster now runs about 1,024 uploads at once, and three causes of the leader's load are removed. 360 commands can still overload it; [the runs](../observatory.md#1003-nodes) show how.

@@ -35,6 +35,7 @@ is only its likely explanation. Start a test that pauses nodes from a shell that
 - **Open.** A recount after the fix of K362 gave 45 false deaths in 12 of those 20 seeds, and no failed query of 80. Seeds 0 and 1 have none.
   Seed 18 has 10, and is expected to fail; a wrong result or a lost tile fails it outright. Until most nodes have sent
   a late heartbeat, starvation cannot be told from their failure. The drivers' eviction timeouts are unchanged.
+- **Rejected, untried.** Raising the limit of 12 s as soon as a few nodes have sent a late heartbeat. Nodes that pause and then crash look the same, and [K362](bug-K362-stale-starvation-extension.md) requires their detection in 14 s.
 - **Promises.** None is broken. The guarantees tolerate that "one coordinator, one storage node and any but one of the compute nodes may fail at the same time";
   here all nodes pause, and a query that fails does so with an explicit error (P4).
 

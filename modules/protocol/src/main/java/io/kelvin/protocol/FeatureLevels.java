@@ -33,7 +33,7 @@ public final class FeatureLevels {
   /** Compaction transcodes chunks, and writes segments of format version 4. */
   public static final int TILE_FORMAT_4 = 4;
 
-  /** Enables nothing. Unreleased builds gave it other formats; see journal/unreleased.md. */
+  /** Enables nothing. Unreleased builds gave it other formats; see journal/unreleased/features. */
   public static final int RESERVED = 5;
 
   /** Catalog snapshots have format version 9, and their segments in packed form. */
