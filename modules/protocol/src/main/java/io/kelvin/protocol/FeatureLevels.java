@@ -39,6 +39,15 @@ public final class FeatureLevels {
   /** Catalog snapshots have format version 9, and their segments in packed form. */
   public static final int PACKED_SEGMENTS = 6;
 
+  /** Coordinators compare a digest of the catalog's state. */
+  public static final int STATE_DIGESTS = 6;
+
+  /** A command records its administrative request, and the catalog's position counts it. */
+  public static final int ATOMIC_REQUESTS = 6;
+
+  /** The version of a swap or an adoption does not start the retention of the one before it. */
+  public static final int LAYOUT_ONLY_VERSIONS = 6;
+
   public static final int LATEST = 6;
 
   /** The levels of this build. */
