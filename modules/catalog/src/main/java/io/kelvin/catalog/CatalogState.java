@@ -108,6 +108,8 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
       case REGISTER_NODE -> result.setNode(nodes.registerNode(command.getRegisterNode().getInfo()));
       case DROP_NODE -> result.setNode(nodes.dropNode(command.getDropNode()));
       case SET_MAINTENANCE -> result.setNode(nodes.setMaintenance(command.getSetMaintenance()));
+      case SET_UNVERIFIED_REPLICAS ->
+          result.setNode(nodes.setUnverifiedReplicas(command.getSetUnverifiedReplicas()));
       case SET_DRAINING -> result.setNode(nodes.setDraining(command.getSetDraining()));
       case REMOVE_NODE ->
           nodes.removeNode(command.getRemoveNode().getNodeId(), tables.tiles.getReplicaSets());

@@ -11,6 +11,7 @@ import io.kelvin.protocol.proto.NodeRecord;
 import io.kelvin.protocol.proto.NodeRole;
 import io.kelvin.protocol.proto.SetDraining;
 import io.kelvin.protocol.proto.SetMaintenance;
+import io.kelvin.protocol.proto.SetUnverifiedReplicas;
 import io.kelvin.protocol.proto.StoredCatalog;
 import java.util.HashMap;
 import java.util.List;
@@ -145,6 +146,12 @@ final class NodeRegistry {
   NodeRecord setMaintenance(SetMaintenance command) {
     return putNode(
         getNode(command.getNodeId()).toBuilder().setMaintenanceEndMillis(command.getEndMillis()));
+  }
+
+  NodeRecord setUnverifiedReplicas(SetUnverifiedReplicas command) {
+    return putNode(
+        getNode(command.getNodeId()).toBuilder()
+            .setFirstUnverifiedBlobId(command.getFirstBlobId()));
   }
 
   void removeNode(String nodeId, ReplicaSets replicaSets) {

@@ -6,6 +6,7 @@ import io.kelvin.protocol.proto.BlobCopy;
 import io.kelvin.protocol.proto.BlobId;
 import io.kelvin.protocol.proto.CatalogPosition;
 import io.kelvin.protocol.proto.ConfirmBlobResponse;
+import io.kelvin.protocol.proto.ConfirmMemberRequest;
 import io.kelvin.protocol.proto.CopyBlobRequest;
 import io.kelvin.protocol.proto.DeleteBlobsRequest;
 import io.kelvin.protocol.proto.EchoMessage;
@@ -51,6 +52,10 @@ public final class BlobMethods {
   /** Reads a whole blob, and fails with NOT_FOUND unless it is intact. */
   public static final Method<BlobId, ConfirmBlobResponse> CONFIRM_BLOB =
       new Method<>(106, "confirm_blob", BlobId.parser(), ConfirmBlobResponse.parser());
+
+  public static final Method<ConfirmMemberRequest, ConfirmBlobResponse> CONFIRM_MEMBER =
+      new Method<>(
+          116, "confirm_member", ConfirmMemberRequest.parser(), ConfirmBlobResponse.parser());
 
   public static final Method<Empty, ListDamagedBlobsResponse> LIST_DAMAGED_BLOBS =
       new Method<>(112, "list_damaged_blobs", Empty.parser(), ListDamagedBlobsResponse.parser())

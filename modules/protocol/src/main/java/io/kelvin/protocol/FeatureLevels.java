@@ -36,6 +36,12 @@ public final class FeatureLevels {
   /** Enables nothing. Unreleased builds gave it other formats; see journal/unreleased/features. */
   public static final int RESERVED = 5;
 
+  /** Node records mark the replicas that have yet to be read in full. */
+  public static final int UNVERIFIED_REPLICAS = 6;
+
+  /** Storage nodes confirm the chunks of one member of a segment. */
+  public static final int MEMBER_CONFIRMATION = 6;
+
   /** Catalog snapshots have format version 9, and their segments in packed form. */
   public static final int PACKED_SEGMENTS = 6;
 
