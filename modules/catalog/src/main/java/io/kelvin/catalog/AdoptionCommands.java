@@ -1,9 +1,12 @@
 package io.kelvin.catalog;
 
 import io.kelvin.core.ErrorCode;
+import io.kelvin.protocol.FeatureLevels;
 import io.kelvin.protocol.proto.AdoptSegments;
+import io.kelvin.protocol.proto.BlobCopy;
 import io.kelvin.protocol.proto.SegmentContent;
 import io.kelvin.protocol.proto.StoredSegment;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -12,8 +15,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
 
-/** Applies AdoptSegments. A replay runs its checks too, so their outcomes are frozen. */
+/**
+ * Applies the two commands that have an AdoptSegments. A replay runs their checks too, so their
+ * outcomes are frozen.
+ */
 record AdoptionCommands(
     TileTable tiles,
     VersionHistory history,
@@ -21,23 +29,43 @@ record AdoptionCommands(
     BlobIds blobIds,
     SwapCommands swaps) {
 
-  private record TileMove(Tile tile, Set<Long> segmentIds) {}
+  /** Without {@code segmentIds}, the tile moves to its own file on {@code fileNodeNumbers}. */
+  @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+  private record TileMove(Tile tile, Set<Long> segmentIds, int[] fileNodeNumbers) {}
 
+  /** The command of feature levels 3 to 5. */
   void adoptSegments(AdoptSegments command, long timeMillis) {
     Dataset dataset = swaps.getDataset(command.getDataset());
     if (blobIds.isCollectionEnabled()) {
       throw Rejections.create(
           ErrorCode.CONFLICT, "segments cannot be adopted once collection is enabled");
     }
-    Map<Long, SegmentContent> newContents = validateNewSegments(command);
+    applyMoves(command, dataset, false, timeMillis);
+  }
+
+  void moveTiles(AdoptSegments command, long timeMillis) {
+    FeatureLevels.checkEnabled("move_tiles", FeatureLevels.TILE_MOVES, nodes.getFeatureLevel());
+    applyMoves(command, swaps.getDataset(command.getDataset()), true, timeMillis);
+  }
+
+  /** With {@code usesRetiredFiles}, files return from retirement, and unused ones are retired. */
+  private void applyMoves(
+      AdoptSegments command, Dataset dataset, boolean usesRetiredFiles, long timeMillis) {
+    Map<Long, SegmentContent> newContents = validateNewSegments(command, usesRetiredFiles ? 0 : 1);
     Map<Long, TileMove> movesByVersion = new TreeMap<>();
     for (AdoptSegments.Move move : command.getMovesList()) {
       Tile tile = dataset.findTile(move.getMemberVersion());
-      if (tile != null) {
-        Set<Long> segmentIds = Set.copyOf(move.getSegmentBlobIdsList());
-        checkReadingCount(tile, segmentIds, newContents);
-        movesByVersion.put(tile.getVersion(), new TileMove(tile, segmentIds));
+      if (tile == null) {
+        continue;
       }
+      Set<Long> segmentIds = new TreeSet<>(move.getSegmentBlobIdsList());
+      int[] fileNodeNumbers = {};
+      if (usesRetiredFiles && segmentIds.isEmpty()) {
+        fileNodeNumbers = findFileReplicas(tile, move);
+      } else {
+        checkReadingCount(tile, segmentIds, newContents, usesRetiredFiles);
+      }
+      movesByVersion.put(tile.getVersion(), new TileMove(tile, segmentIds, fileNodeNumbers));
     }
 
     long version = history.incrementVersion(timeMillis);
@@ -47,25 +75,31 @@ record AdoptionCommands(
       addEmptySegment(dataset, added, version);
       endVersionsBySegment.put(added.getFile().getContent().getBlobId(), new HashMap<>());
     }
-    movesByVersion
-        .values()
-        .forEach(move -> moveTile(move.tile(), move.segmentIds(), version, endVersionsBySegment));
+    for (TileMove move : movesByVersion.values()) {
+      moveOwnFile(move, version);
+      collectEndVersions(move, usesRetiredFiles, endVersionsBySegment);
+    }
     endVersionsBySegment.forEach(
-        (blobId, endVersions) ->
-            tiles
-                .getSegments()
-                .setEndVersions(
-                    Objects.requireNonNull(dataset.files().findSegment(blobId)), endVersions));
+        (blobId, endVersions) -> {
+          Segment segment = Objects.requireNonNull(dataset.files().findSegment(blobId));
+          if (usesRetiredFiles) {
+            updateSegment(segment, endVersions, version);
+          } else {
+            tiles.getSegments().setEndVersions(segment, endVersions);
+          }
+        });
   }
 
-  private Map<Long, SegmentContent> validateNewSegments(AdoptSegments command) {
+  private Map<Long, SegmentContent> validateNewSegments(AdoptSegments command, int minCopyCount) {
     Map<Long, SegmentContent> contents = new HashMap<>();
     Set<Long> usedIds = new HashSet<>();
     for (AdoptSegments.Segment added : command.getNewSegmentsList()) {
       SegmentContent content = added.getFile().getContent();
       SwapCommands.validateContent(content, usedIds);
+      List<BlobCopy> copies = added.getFile().getCopiesList();
       if (tiles.isBlobIdUsed(content.getBlobId())
-          || nodes.findCurrentNodeNumbers(added.getFile().getCopiesList()).length == 0) {
+          || nodes.findCurrentNodeNumbers(copies).length
+              < Math.max(minCopyCount, Math.min(1, copies.size()))) {
         throw Rejections.create(
             ErrorCode.FENCED,
             "segment %016x has a blob id that is in use, or only copies on nodes that have restarted",
@@ -76,14 +110,34 @@ record AdoptionCommands(
     return contents;
   }
 
+  private int[] findFileReplicas(Tile tile, AdoptSegments.Move move) {
+    int[] nodeNumbers =
+        IntStream.concat(
+                Arrays.stream(tiles.getReplicas(tile)),
+                Arrays.stream(nodes.findCurrentNodeNumbers(move.getFileCopiesList())))
+            .sorted()
+            .distinct()
+            .toArray();
+    if (nodeNumbers.length == 0) {
+      throw Rejections.create(
+          ErrorCode.FENCED,
+          "the file of %s has no replica, and no copy on a node that has not restarted",
+          UploadChecks.describeTile(tile.getSummary().getName(), tile.getDetails().tileId()));
+    }
+    return nodeNumbers;
+  }
+
   private static void checkReadingCount(
-      Tile tile, Set<Long> segmentIds, Map<Long, SegmentContent> newContents) {
+      Tile tile,
+      Set<Long> segmentIds,
+      Map<Long, SegmentContent> newContents,
+      boolean usesRetiredFiles) {
     long readingCount = 0;
     boolean areAllUsable = !segmentIds.isEmpty();
     for (long blobId : segmentIds) {
       Segment known = tile.getFiles().findSegment(blobId);
       SegmentContent content =
-          known != null && known.getRetiredVersion() == 0
+          known != null && (usesRetiredFiles || known.getRetiredVersion() == 0)
               ? known.toContent()
               : newContents.getOrDefault(blobId, SegmentContent.getDefaultInstance());
       int index = Collections.binarySearch(content.getMemberVersionsList(), tile.getVersion());
@@ -115,12 +169,12 @@ record AdoptionCommands(
     tiles.getSegments().addSegment(dataset, new Segment(stored.build()));
   }
 
-  /** Collects the changes of the segments, so that each is copied once. */
-  private void moveTile(
-      Tile tile,
-      Set<Long> segmentIds,
-      long version,
-      Map<Long, Map<Long, Long>> endVersionsBySegment) {
+  private void moveOwnFile(TileMove move, long version) {
+    Tile tile = move.tile();
+    if (move.segmentIds().isEmpty()) {
+      tiles.restoreFile(tile, move.fileNodeNumbers());
+      return;
+    }
     if (!tile.isCompacted()) {
       tiles.retireFile(tile, version);
     }
@@ -129,16 +183,45 @@ record AdoptionCommands(
       tiles.releaseFiles(List.of(tile));
       blobIds.markReleased(tile.getBlobId());
     }
+  }
+
+  /** Collects the changes of the segments, so that each is copied once. */
+  private static void collectEndVersions(
+      TileMove move,
+      boolean keepsRetiredSegments,
+      Map<Long, Map<Long, Long>> endVersionsBySegment) {
+    Tile tile = move.tile();
     for (Segment segment : tile.getFiles().findSegmentsOf(tile.getVersion())) {
-      endVersionsBySegment
-          .computeIfAbsent(segment.getBlobId(), _ -> new HashMap<>())
-          .put(tile.getVersion(), Segment.PURGED);
+      if (!keepsRetiredSegments || segment.getRetiredVersion() == 0) {
+        endVersionsBySegment
+            .computeIfAbsent(segment.getBlobId(), _ -> new HashMap<>())
+            .put(tile.getVersion(), Segment.PURGED);
+      }
     }
     long endVersion = SwapCommands.getEndVersion(tile.owner().dataset(), tile.getVersion());
-    for (long blobId : segmentIds) {
+    for (long blobId : move.segmentIds()) {
       endVersionsBySegment
           .computeIfAbsent(blobId, _ -> new HashMap<>())
           .put(tile.getVersion(), endVersion);
+    }
+  }
+
+  /**
+   * Only a release forgets a segment with replicas, after its members' other files are verified.
+   */
+  private void updateSegment(Segment segment, Map<Long, Long> endVersions, long version) {
+    SegmentTable segments = tiles.getSegments();
+    if (segment.getRetiredVersion() != 0) {
+      for (int index = 0; index < segment.getMemberCount(); index++) {
+        endVersions.putIfAbsent(segment.getMemberVersion(index), Segment.PURGED);
+      }
+      segments.replaceSegment(segment, segment.withRetiredVersion(0).withEndVersions(endVersions));
+    } else if (segment.getLastEndVersion() != Segment.PURGED
+        && segment.withEndVersions(endVersions).getLastEndVersion() == Segment.PURGED
+        && segments.getReplicas(segment).length > 0) {
+      segments.replaceSegment(segment, segment.withRetiredVersion(version));
+    } else {
+      segments.setEndVersions(segment, endVersions);
     }
   }
 }

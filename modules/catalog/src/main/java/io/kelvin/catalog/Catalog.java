@@ -185,6 +185,9 @@ public interface Catalog {
   /** Returns the default instance for an unknown dataset. */
   FileLayout getFileLayout(String dataset);
 
+  /** Returns the lowest layout version of {@code dataset} that can still be listed. */
+  long getOldestLayoutVersion(String dataset);
+
   /** Returns the names of the datasets with retired files. */
   List<String> findDatasetsWithRetiredFiles();
 

@@ -155,6 +155,7 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
       case RELEASE_FILES -> tables.swapCommands.releaseFiles(command.getReleaseFiles(), result);
       case ADOPT_SEGMENTS ->
           tables.adoptionCommands.adoptSegments(command.getAdoptSegments(), retentionTime);
+      case MOVE_TILES -> tables.adoptionCommands.moveTiles(command.getMoveTiles(), retentionTime);
       case KIND_NOT_SET -> {
         if (!command.getUnknownFields().isEmpty()) {
           // Skipping a command that newer members apply would make this replica diverge.
@@ -414,6 +415,11 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
     return lookUpDataset(dataset)
         .map(found -> found.files().toRecord())
         .orElse(FileLayout.getDefaultInstance());
+  }
+
+  @Override
+  public long getOldestLayoutVersion(String dataset) {
+    return lookUpDataset(dataset).map(found -> found.files().getOldestVersion()).orElse(0L);
   }
 
   @Override

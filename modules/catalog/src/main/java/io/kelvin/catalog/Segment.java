@@ -72,7 +72,7 @@ final class Segment implements SectionedFile, CatalogSnapshot.Frame {
     Arrays.setAll(memberVersions, content::getMemberVersions);
     long[] ends = new long[stored.getMemberEndVersionsCount()];
     Arrays.setAll(ends, stored::getMemberEndVersions);
-    endVersions = Arrays.stream(ends).allMatch(end -> end == LIVE) ? ALL_LIVE : ends;
+    endVersions = omitIfAllLive(ends);
     PackedSegment packed = stored.hasPacked() ? stored.getPacked() : packContent(content);
     details = packed.getDetails().toByteArray();
     sectionCount = packed.getSectionCount();
@@ -145,7 +145,12 @@ final class Segment implements SectionedFile, CatalogSnapshot.Frame {
     long[] changed = Arrays.copyOf(endVersions, getMemberCount());
     Arrays.fill(changed, endVersions.length, changed.length, LIVE);
     endVersionsByMember.forEach((member, endVersion) -> changed[findMember(member)] = endVersion);
-    return new Segment(this, retiredVersion, changed, replicaSetId);
+    return new Segment(this, retiredVersion, omitIfAllLive(changed), replicaSetId);
+  }
+
+  /** Equal segments must have equal frames, whether or not they were loaded from a snapshot. */
+  private static long[] omitIfAllLive(long[] endVersions) {
+    return Arrays.stream(endVersions).allMatch(end -> end == LIVE) ? ALL_LIVE : endVersions;
   }
 
   /** Returns whether some snapshot can see the tile in this segment. */

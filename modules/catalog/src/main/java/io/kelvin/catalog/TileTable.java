@@ -244,6 +244,14 @@ final class TileTable {
     updateCounts(tile, 1);
   }
 
+  /** Returns a tile's retired or released file to the layout, with {@code nodeNumbers}. */
+  void restoreFile(Tile tile, int[] nodeNumbers) {
+    updateCounts(tile, -1);
+    tile.getFiles().removeRetiredTile(tile.getBlobId());
+    tile.getBlock().setReplicaSetId(tile.row(), replicaSets.intern(nodeNumbers));
+    updateCounts(tile, 1);
+  }
+
   void releaseFiles(List<Tile> releasedTiles) {
     Map<RowBlock, BitSet> rowsByBlock = new LinkedHashMap<>();
     for (Tile tile : releasedTiles) {

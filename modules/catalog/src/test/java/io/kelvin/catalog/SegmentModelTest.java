@@ -8,6 +8,7 @@ import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.FeatureLevels;
 import io.kelvin.protocol.proto.AddReplicas;
+import io.kelvin.protocol.proto.AdoptSegments;
 import io.kelvin.protocol.proto.CancelQuery;
 import io.kelvin.protocol.proto.Command;
 import io.kelvin.protocol.proto.FileLayout;
@@ -28,12 +29,13 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Interleaves compactions with commits, deletions, purges, releases and reloads. Each query's pages
- * must stay the same, and have each reading of its snapshot once.
+ * Interleaves compactions with commits, deletions, purges, releases, moves and reloads. Each
+ * query's pages must stay the same, and have each reading of its snapshot once.
  */
 class SegmentModelTest {
   private static final long READING_COUNT = 16_384;
@@ -56,6 +58,7 @@ class SegmentModelTest {
   private Random random;
   private int swapCount;
   private int conflictCount;
+  private int returnedSegmentCount;
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
@@ -67,7 +70,7 @@ class SegmentModelTest {
     commitTile("permanent");
     for (int step = 0; step < 2000; step++) {
       catalog.timeMillis += 1000;
-      switch (random.nextInt(12)) {
+      switch (random.nextInt(13)) {
         case 0, 1, 2 -> commitTile("tile-" + random.nextInt(TILE_ID_COUNT));
         case 3 -> deleteTile("tile-" + random.nextInt(TILE_ID_COUNT));
         case 4 -> planSwap();
@@ -77,6 +80,7 @@ class SegmentModelTest {
         case 8 -> openQuery();
         case 9 -> closeQuery();
         case 10 -> addReplica();
+        case 11 -> moveTile();
         default -> reloadState();
       }
       queries.forEach(query -> assertEquals(query.pages(), listPages(query.spec())));
@@ -85,6 +89,7 @@ class SegmentModelTest {
     }
     assertTrue(
         swapCount > 20 && conflictCount > 5, swapCount + " swaps, " + conflictCount + " conflicts");
+    assertEquals(seed % 2 != 0, returnedSegmentCount > 0);
   }
 
   private void commitTile(String tileId) {
@@ -176,6 +181,58 @@ class SegmentModelTest {
         files.put(content.getBlobId(), members);
       }
     }
+  }
+
+  /** Moves a retained tile to any segments that have as many readings, or else to its own file. */
+  private void moveTile() {
+    List<TileRecord> tiles =
+        endVersionsByTile.keySet().stream()
+            .flatMap(
+                version -> catalog.state.findTileByVersion(TestCatalog.DATASET, version).stream())
+            .toList();
+    TileRecord tile = tiles.get(random.nextInt(tiles.size()));
+    AdoptSegments.Builder command = AdoptSegments.newBuilder().setDataset(TestCatalog.DATASET);
+    AdoptSegments.Move.Builder move = command.addMovesBuilder().setMemberVersion(tile.getVersion());
+    if (catalog.state.getFeatureLevel() < FeatureLevels.TILE_MOVES) {
+      catalog.assertRejected(
+          ErrorCode.CONFLICT, () -> catalog.apply(Command.newBuilder().setMoveTiles(command)));
+      return;
+    }
+    List<SegmentRecord> segments = findRetiredCover(tile.getVersion());
+    segments.forEach(segment -> move.addSegmentBlobIds(segment.getContent().getBlobId()));
+    returnedSegmentCount += segments.size();
+    if (segments.isEmpty()) {
+      move.addFileCopies(TestCatalog.createCopy(1 + random.nextInt(3)));
+      files.put(tile.getBlobId(), Map.of(tile.getVersion(), READING_COUNT));
+    }
+    catalog.apply(Command.newBuilder().setMoveTiles(command));
+    while (!queries.isEmpty()) {
+      QuerySpec spec = queries.getFirst().spec();
+      catalog.assertRejected(ErrorCode.CONFLICT, () -> listPages(spec));
+      closeQuery();
+    }
+  }
+
+  /** Returns segments of one compaction that have the whole tile, of which one is retired. */
+  private List<SegmentRecord> findRetiredCover(long version) {
+    Map<Long, List<SegmentRecord>> segmentsByCompaction =
+        files.keySet().stream()
+            .filter(blobId -> files.get(blobId).containsKey(version))
+            .flatMap(blobId -> catalog.state.findSegment(blobId).stream())
+            .collect(
+                Collectors.groupingBy(
+                    SegmentRecord::getVersion, TreeMap::new, Collectors.toList()));
+    return segmentsByCompaction.values().stream()
+        .filter(segments -> segments.stream().anyMatch(segment -> segment.getRetiredVersion() != 0))
+        .filter(
+            segments ->
+                segments.stream()
+                        .mapToLong(
+                            segment -> files.get(segment.getContent().getBlobId()).get(version))
+                        .sum()
+                    == READING_COUNT)
+        .findFirst()
+        .orElse(List.of());
   }
 
   private void releaseFiles() {

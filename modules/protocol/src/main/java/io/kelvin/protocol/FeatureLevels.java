@@ -54,6 +54,9 @@ public final class FeatureLevels {
   /** The version of a swap or an adoption does not start the retention of the one before it. */
   public static final int LAYOUT_ONLY_VERSIONS = 6;
 
+  /** A tile whose files are lost moves to any others that have its chunks, including its own. */
+  public static final int TILE_MOVES = 6;
+
   public static final int LATEST = 6;
 
   /** The levels of this build. */

@@ -55,7 +55,8 @@ record SegmentReader(LeaderTerm term) {
                         }));
   }
 
-  private CompletableFuture<Optional<FoundSegment>> readCopy(long blobId, Node node) {
+  /** Returns nothing for a tile's file. Fails with CORRUPT_DATA if the description is damaged. */
+  CompletableFuture<Optional<FoundSegment>> readCopy(long blobId, Node node) {
     return readPrefix(blobId, node, TileIndex.PREFIX_LENGTH, TileIndex::getIndexLength)
         .thenCompose(length -> readPrefix(blobId, node, length, TileIndex::parseValidated))
         .thenCompose(
