@@ -84,7 +84,7 @@ public final class BitOperations {
     if (operation.operator().isBitOperation() && roundedSource != null) {
       throw createRoundingError("an operand that depends on " + roundedSource);
     }
-    if (Conditions.isCondition(operation)) {
+    if (new Conditions().isCondition(operation)) {
       return new Bits(1, isConstant, null);
     }
     if (isConstant) {

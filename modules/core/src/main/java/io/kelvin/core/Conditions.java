@@ -1,5 +1,7 @@
 package io.kelvin.core;
 
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.Set;
 
 /** Tells conditions, which NumPy has as boolean arrays, from numbers in bitwise operations. */
@@ -7,38 +9,45 @@ final class Conditions {
   private static final Set<String> BITWISE_SYMBOLS = Set.of("&", "|", "^");
   private static final Set<String> COMPARISON_SYMBOLS = Set.of("<", "<=", ">", ">=", "==", "!=");
 
-  private Conditions() {}
+  /** The constants that were written {@code True} or {@code False}, which equal 1 and 0. */
+  private final Set<Expression> booleanLiterals =
+      Collections.newSetFromMap(new IdentityHashMap<>());
 
-  static boolean isCondition(Expression expression) {
-    return expression instanceof Expression.Operation(var operator, var operands, var _)
-        && switch (operator) {
-          case LESS, LESS_EQUAL, GREATER, GREATER_EQUAL, EQUAL, NOT_EQUAL, NOT, AND, OR, ISNAN ->
-              true;
-          case BIT_NOT -> isCondition(operands.getFirst());
-          case BIT_AND, BIT_OR, BIT_XOR ->
-              isCondition(operands.getFirst()) && isCondition(operands.getLast());
-          default -> false;
-        };
+  void addBooleanLiteral(Expression constant) {
+    booleanLiterals.add(constant);
+  }
+
+  boolean isCondition(Expression expression) {
+    if (!(expression instanceof Expression.Operation(var operator, var operands, var _))) {
+      return booleanLiterals.contains(expression);
+    }
+    return switch (operator) {
+      case LESS, LESS_EQUAL, GREATER, GREATER_EQUAL, EQUAL, NOT_EQUAL, NOT, AND, OR, ISNAN -> true;
+      case BIT_NOT -> isCondition(operands.getFirst());
+      case BIT_AND, BIT_OR, BIT_XOR ->
+          isCondition(operands.getFirst()) && isCondition(operands.getLast());
+      default -> false;
+    };
   }
 
   /**
    * Returns whether {@code expression} is a condition or is computed from conditions alone, as
    * {@code (a > 3) * (a < 8)} is. NumPy keeps many such values boolean.
    */
-  static boolean hasOnlyConditions(Expression expression) {
+  boolean hasOnlyConditions(Expression expression) {
     return isCondition(expression)
         || (expression instanceof Expression.Operation(var operator, var operands, var _)
             && operands.stream()
                 .skip(operator == Operator.CONDITIONAL ? 1 : 0)
-                .allMatch(Conditions::hasOnlyConditions));
+                .allMatch(this::hasOnlyConditions));
   }
 
   /** Returns whether {@code expression} joins a condition and a number with {@code & | ^}. */
-  static boolean mixesConditionAndNumber(Expression expression) {
+  boolean mixesConditionAndNumber(Expression expression) {
     return !isCondition(expression) && hasConditionTerm(expression);
   }
 
-  private static boolean hasConditionTerm(Expression expression) {
+  private boolean hasConditionTerm(Expression expression) {
     return expression instanceof Expression.Operation(var operator, var operands, var _)
         && switch (operator) {
           case BIT_AND, BIT_OR, BIT_XOR ->
@@ -48,7 +57,7 @@ final class Conditions {
   }
 
   /** Turns a chain such as {@code a > 4 & b & 2 == 0} into {@code (a > 4) & (b & 2 == 0)}. */
-  static String parenthesizeComparisons(String chain) {
+  String parenthesizeComparisons(String chain) {
     StringBuilder result = new StringBuilder();
     ExpressionLexer lexer = new ExpressionLexer(chain, "chain");
     int termStart = 0;

@@ -16,6 +16,7 @@ final class ExpressionLexer {
     END
   }
 
+  private static final Set<String> BOOLEAN_LITERALS = Set.of("True", "False");
   private static final Set<String> KEYWORDS = Set.of("and", "or", "not", "if", "else", "in", "is");
   private static final List<String> TWO_CHARACTER_SYMBOLS =
       List.of("**", "//", "<<", ">>", "<=", ">=", "==", "!=", "&&", "||");
@@ -55,6 +56,11 @@ final class ExpressionLexer {
   /** Returns the source from {@code offset} up to the current token. */
   String getSourceFrom(int offset) {
     return source.substring(offset, start);
+  }
+
+  /** Returns whether the current token is {@code True} or {@code False}. */
+  boolean isBooleanLiteral() {
+    return kind == Kind.NUMBER && BOOLEAN_LITERALS.contains(text);
   }
 
   double getNumber() {
@@ -126,7 +132,7 @@ final class ExpressionLexer {
     finishToken(Kind.NAME);
     if (KEYWORDS.contains(text)) {
       kind = Kind.SYMBOL;
-    } else if (text.equals("True") || text.equals("False")) {
+    } else if (BOOLEAN_LITERALS.contains(text)) {
       kind = Kind.NUMBER;
       number = text.equals("True") ? 1 : 0;
     }

@@ -69,6 +69,8 @@ final class ExpressionParser {
   private final ExpressionLexer lexer;
   private final boolean isVersion0;
   private final boolean checksBitOperations;
+  private final boolean hasBooleanLiterals;
+  private final Conditions conditions = new Conditions();
 
   /** The outermost expression is level 0. */
   private int nesting = -1;
@@ -77,6 +79,7 @@ final class ExpressionParser {
     this.lexer = lexer;
     isVersion0 = version == LanguageVersion.V0;
     checksBitOperations = version.isAtLeast(LanguageVersion.V2);
+    hasBooleanLiterals = version.isAtLeast(LanguageVersion.V3);
   }
 
   /** Parses {@code text}; errors name {@code field}. */
@@ -159,14 +162,14 @@ final class ExpressionParser {
       throw lexer.createError(
           ("& | ^ bind more tightly than comparisons; write \"%s\", or put the bitwise operation"
                   + " in parentheses, for the comparison")
-              .formatted(Conditions.parenthesizeComparisons(lexer.getSourceFrom(startOffset))),
+              .formatted(conditions.parenthesizeComparisons(lexer.getSourceFrom(startOffset))),
           startOffset);
     }
     return chain;
   }
 
-  private static boolean isBareMixedBitwise(Node term) {
-    return term.isBareBitwise() && Conditions.mixesConditionAndNumber(term.expression());
+  private boolean isBareMixedBitwise(Node term) {
+    return term.isBareBitwise() && conditions.mixesConditionAndNumber(term.expression());
   }
 
   /**
@@ -211,8 +214,8 @@ final class ExpressionParser {
     int startOffset = lexer.getOffset();
     if (lexer.acceptSymbol("~")) {
       Node operand = parseInfix(UNARY_PRECEDENCE);
-      boolean isLogical = !isVersion0 && Conditions.isCondition(operand.expression());
-      if (checksBitOperations && !isLogical && Conditions.hasOnlyConditions(operand.expression())) {
+      boolean isLogical = !isVersion0 && conditions.isCondition(operand.expression());
+      if (checksBitOperations && !isLogical && conditions.hasOnlyConditions(operand.expression())) {
         throw lexer.createError(
             "~ of arithmetic on conditions would invert the bits of a number; join the conditions with & or |, or write \"not\" for the ~",
             startOffset);
@@ -231,6 +234,9 @@ final class ExpressionParser {
   private Node parseAtom() {
     if (lexer.getKind() == ExpressionLexer.Kind.NUMBER) {
       Expression constant = new Expression.Constant(lexer.getNumber());
+      if (hasBooleanLiterals && lexer.isBooleanLiteral()) {
+        conditions.addBooleanLiteral(constant);
+      }
       Node leaf = Node.createLeaf(constant);
       if (checksBitOperations && lexer.getRemainderSign() != 0) {
         // The sum has the same value, and shows BitOperations that the literal was rounded.

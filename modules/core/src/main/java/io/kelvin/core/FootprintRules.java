@@ -11,12 +11,13 @@ final class FootprintRules {
   private FootprintRules() {}
 
   /** The radius depends on the dataset, so it is set once the query is accepted. */
-  static Grid applyMode(Map<String, Object> query, Grid grid) {
+  static Grid applyMode(Map<String, Object> query, Grid grid, LanguageVersion version) {
     Object mode = query.get(KEY);
     if (mode == null || mode.equals(false)) {
       return grid;
     } else if (mode.equals(true)) {
-      return grid.withFootprints(0);
+      Grid spread = grid.withFootprints(0);
+      return version.isAtLeast(LanguageVersion.V3) ? spread.withCoordinatePrecision() : spread;
     } else if (mode.equals("centre")) {
       return grid.withFootprints(0).withCentreSampling();
     }

@@ -15,9 +15,10 @@ public final class Grid {
   private final double marginDegrees;
 
   private final boolean samplesCentres;
+  private final boolean usesCoordinatePrecision;
 
   Grid(CellMapping mapping, long[] stepEdges, @Nullable Object timeStep) {
-    this(mapping, stepEdges, timeStep, 0, false);
+    this(mapping, stepEdges, timeStep, 0, false, false);
   }
 
   private Grid(
@@ -25,7 +26,9 @@ public final class Grid {
       long[] stepEdges,
       @Nullable Object timeStep,
       double marginDegrees,
-      boolean samplesCentres) {
+      boolean samplesCentres,
+      boolean usesCoordinatePrecision) {
+    this.usesCoordinatePrecision = usesCoordinatePrecision;
     this.samplesCentres = samplesCentres;
     this.marginDegrees = marginDegrees;
     this.mapping = mapping;
@@ -41,11 +44,16 @@ public final class Grid {
         stepEdges,
         timeStep,
         1.1 * radiusDegrees + FootprintColumns.UNIT_DEGREES,
-        samplesCentres);
+        samplesCentres,
+        usesCoordinatePrecision);
   }
 
   Grid withCentreSampling() {
-    return new Grid(mapping, stepEdges, timeStep, marginDegrees, true);
+    return new Grid(mapping, stepEdges, timeStep, marginDegrees, true, false);
+  }
+
+  Grid withCoordinatePrecision() {
+    return new Grid(mapping, stepEdges, timeStep, marginDegrees, samplesCentres, true);
   }
 
   /** Returns the text of {@code time_step}, or null. */
@@ -60,7 +68,8 @@ public final class Grid {
         TimeParser.parseStepEdges(Json.parse(timeJson), timeStep),
         timeStep,
         marginDegrees,
-        samplesCentres);
+        samplesCentres,
+        usesCoordinatePrecision);
   }
 
   /** Returns whether a reading is spread over the cells that its footprint overlaps. */
@@ -71,6 +80,11 @@ public final class Grid {
   /** Returns whether a footprint counts only in the cells whose centre it covers, unweighted. */
   public boolean samplesCentres() {
     return samplesCentres;
+  }
+
+  /** Returns whether a footprint's side snaps to a cell edge within its coordinates' precision. */
+  public boolean usesCoordinatePrecision() {
+    return usesCoordinatePrecision;
   }
 
   public CellMapping mapping() {

@@ -15,10 +15,15 @@ public enum LanguageVersion {
    * and {@code ~} of arithmetic on conditions are valid.
    */
   V1(1),
-  V2(2);
+  /**
+   * {@code True} and {@code False} are numbers and no conditions, and the snapping of footprints
+   * ignores the precision of their coordinates.
+   */
+  V2(2),
+  V3(3);
 
-  /** The version of every new query. */
-  public static final LanguageVersion CURRENT = V2;
+  /** The version of every new query, once all nodes read it. */
+  public static final LanguageVersion CURRENT = V3;
 
   private final int number;
 

@@ -72,7 +72,8 @@ public final class QueryParser {
   public static Grid parseGrid(String json) {
     Map<String, Object> members =
         Json.parseMembers(json, Set.of("bbox", "time", "grid", FootprintRules.KEY));
-    return FootprintRules.applyMode(members, GridParser.parse(members, LanguageVersion.CURRENT));
+    return FootprintRules.applyMode(
+        members, GridParser.parse(members, LanguageVersion.CURRENT), LanguageVersion.CURRENT);
   }
 
   private static Query readQuery(String json, LanguageVersion languageVersion, boolean isAccepted) {
@@ -86,7 +87,9 @@ public final class QueryParser {
     Object mask = object.get("mask");
     Object version = object.get("snapshot_version");
     ExpressionPool expressions = new ExpressionPool(languageVersion);
-    Grid grid = FootprintRules.applyMode(object, GridParser.parse(object, languageVersion));
+    Grid grid =
+        FootprintRules.applyMode(
+            object, GridParser.parse(object, languageVersion), languageVersion);
     Query query =
         new Query(
             dataset,

@@ -83,6 +83,14 @@ class ExpressionTest {
           ~(two and 3); 0
           ~((two > 1) & (two < 3) | (two > 5) ^ ~(two > 1)); 0
           ~((two > 1) & 3); -2
+          ~((two > 1) & 1); -2
+          ~((two > 1) & True); 0
+          ~(False | (two > 3)); 1
+          ~(True & (two > 1) & (two < 3) ^ True); 1
+          ~True; 0
+          ~~(False); 0
+          ~(True << 1); -3
+          two & True == 0; 1
           ~+(two > 1); -2
           ~(missing < 4); NaN
           0 < (two & 3) < 3; 1
@@ -129,6 +137,12 @@ class ExpressionTest {
   }
 
   @Test
+  void version2KeepsBooleanLiteralsAsNumbers() {
+    Expression expression = ExpressionParser.parse("~((x > 1) & True)", "x", LanguageVersion.V2);
+    assertEquals(-2, expression.evaluate(_ -> 2));
+  }
+
+  @Test
   void transcendentalFunctionsHaveStrictMathBits() {
     assertEquals(
         StrictMath.exp(StrictMath.sin(2)) + StrictMath.pow(2, 0.3) * StrictMath.atan2(2, -1),
@@ -158,6 +172,8 @@ class ExpressionTest {
           1e999; float64 range
           `a; unterminated
           a if b; expected "else"
+          ~((a > 3) * True); ~ of arithmetic on conditions
+          ~((a > 3) if b else False); ~ of arithmetic on conditions
           a >= 4 & b == 0; write "(a >= 4) & (b == 0)"
           a < 1 | b > 2 ^ c > 3; write "(a < 1) | (b > 2) ^ (c > 3)"
           c and a >= 4 & b & 2 == 0 or d; write "(a >= 4) & (b & 2 == 0)"

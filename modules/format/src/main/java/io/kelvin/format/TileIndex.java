@@ -302,6 +302,12 @@ public final class TileIndex {
     return getConverter(column).isFloat32();
   }
 
+  /** Returns the difference between consecutive values of a column of integers, or else 0. */
+  public double getPackingStep(int column) {
+    ValueConverter converter = getConverter(column);
+    return converter.type().isFloatingPoint() ? 0 : Math.abs(converter.scale());
+  }
+
   /**
    * Returns whether the column's decoded type is float32, which that of unscaled integers is not.
    */

@@ -57,6 +57,9 @@ public final class FeatureLevels {
   /** A tile whose files are lost moves to any others that have its chunks, including its own. */
   public static final int TILE_MOVES = 6;
 
+  /** Queries have language version 3. */
+  public static final int LANGUAGE_VERSION_3 = 6;
+
   public static final int LATEST = 6;
 
   /** The levels of this build. */

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param constantColumns the query's columns for which one value can stand for all readings
  * @param constants that value for each of {@code constantColumns}
  * @param float32Columns for each of the query's columns, whether it decodes to float32 in the tile
+ * @param coordinatePrecision present if the snapping of footprints depends on it
  * @param longitudeShift if all readings are in the grid's box, the multiple of 360 that each adds
  *     to {@code longitude - west}; otherwise NaN
  * @param quantumAxes present if lat and lon can be mapped from their quanta
@@ -29,6 +30,7 @@ record ChunkPlan(
     int[] constantColumns,
     double[] constants,
     boolean[] float32Columns,
+    @Nullable CoordinatePrecision coordinatePrecision,
     double longitudeShift,
     @Nullable QuantumAxes quantumAxes,
     @Nullable Float32Axes float32Axes,
@@ -47,6 +49,7 @@ record ChunkPlan(
           new int[0],
           new double[0],
           new boolean[0],
+          null,
           0,
           null,
           null,

@@ -118,6 +118,15 @@ final class FootprintSpreader {
 
   /** A reading without valid corners gets empty rings. */
   private void traceRings(int reading, int ringOffset) {
+    if (loadCorners(reading)) {
+      tracer.traceRings(cornerLatitudes, cornerLongitudes, positions, ringEnds, ringOffset);
+    } else {
+      Arrays.fill(ringEnds, ringOffset, ringOffset + MAX_RING_COUNT, positions.count);
+    }
+  }
+
+  /** Returns whether the corners are valid. */
+  private boolean loadCorners(int reading) {
     double latitude = FootprintColumns.roundToUnit(columns[LAT_COLUMN].getValues()[reading]);
     double longitude = FootprintColumns.roundToUnit(columns[LON_COLUMN].getValues()[reading]);
     for (int corner = 0; corner < CORNER_COUNT; corner++) {
@@ -125,11 +134,10 @@ final class FootprintSpreader {
       cornerLatitudes[corner] = latitude + offsets[corner][reading];
       cornerLongitudes[corner] = longitude + longitudeOffset;
       if (!(Math.abs(cornerLatitudes[corner]) <= 90 && Math.abs(longitudeOffset) <= 180)) {
-        Arrays.fill(ringEnds, ringOffset, ringOffset + MAX_RING_COUNT, positions.count);
-        return;
+        return false;
       }
     }
-    tracer.traceRings(cornerLatitudes, cornerLongitudes, positions, ringEnds, ringOffset);
+    return true;
   }
 
   private void spreadReading(int reading, int ringOffset) {
@@ -143,7 +151,14 @@ final class FootprintSpreader {
     for (int input = 0; input < batches.values.length; input++) {
       batches.values[input] = registers[plan.inputProgram.outputs()[input]][reading];
     }
-    polygon.setRings(cells, ringEnds, ringOffset);
+    CoordinatePrecision precision = chunkPlan.coordinatePrecision();
+    double latError = 0;
+    double lonError = 0;
+    if (precision != null && loadCorners(reading)) {
+      latError = precision.latitude().computeRelativeError(cornerLatitudes);
+      lonError = precision.longitude().computeRelativeError(cornerLongitudes);
+    }
+    polygon.setRings(cells, ringEnds, ringOffset, latError, lonError);
     if (Double.isFinite(polygon.signedArea)
         && polygon.signedArea != 0
         && (limiter == null

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 final class MapPolygon {
   /**
    * A side whose ends are both this near a cell edge, relative to the smaller of the footprint and
-   * a cell, is moved onto it. Otherwise float32 coordinates would leak into the next cell.
+   * a cell, is moved onto it. So is one within the error of its coordinates. Otherwise a pixel
+   * would leak into the next cell.
    */
   private static final double SNAP_FRACTION = 1.0 / 256;
 
@@ -66,16 +67,21 @@ final class MapPolygon {
    *
    * @param cells fractional columns (x) and rows (y), which may be changed
    * @param ringEnds from {@code offset} on, the start of the first ring and then the end of each
+   * @param latError the error of the latitudes, as a fraction of their extent
    */
-  void setRings(Vertices cells, int[] ringEnds, int offset) {
+  void setRings(Vertices cells, int[] ringEnds, int offset, double latError, double lonError) {
     int first = ringEnds[offset];
     int last = ringEnds[offset + OutlineTracer.MAX_RING_COUNT];
     width = 0;
     for (int ring = offset; ring < offset + OutlineTracer.MAX_RING_COUNT; ring++) {
       width += getExtent(cells.x, ringEnds[ring], ringEnds[ring + 1]);
     }
-    double columnTolerance = snapFraction * Math.min(1, width);
-    double rowTolerance = snapFraction * Math.min(1, getExtent(cells.y, first, last));
+    // A projection mixes the two errors.
+    boolean isProjected = geographicMapping == null;
+    double columnTolerance = computeTolerance(width, isProjected ? latError + lonError : lonError);
+    double rowTolerance =
+        computeTolerance(
+            getExtent(cells.y, first, last), isProjected ? latError + lonError : latError);
     starts.setCount(0);
     ends.setCount(0);
     signedArea = 0;
@@ -95,6 +101,13 @@ final class MapPolygon {
         recordOrientations(cells, ringEnds[ring], ringEnds[ring + 1]);
       }
     }
+  }
+
+  private double computeTolerance(double extent, double relativeError) {
+    double length = Math.min(1, extent);
+    return Math.max(
+        snapFraction * length,
+        Math.min(relativeError * extent, CoordinatePrecision.MAX_FRACTION * length));
   }
 
   private static double getExtent(double[] values, int start, int end) {

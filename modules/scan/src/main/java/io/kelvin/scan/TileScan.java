@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** A plan bound to one tile: decides which chunks and columns are read. Thread-safe. */
 public final class TileScan {
@@ -26,6 +27,8 @@ public final class TileScan {
   /** See {@link ChunkPlan#float32Columns}. */
   private final boolean[] float32Columns;
 
+  private final @Nullable CoordinatePrecision coordinatePrecision;
+
   /** By chunk, filled on first use: a task can have a few chunks of a tile of 90,000. */
   private final Map<Integer, ChunkPlan> chunkPlans = new ConcurrentHashMap<>();
 
@@ -33,6 +36,8 @@ public final class TileScan {
     this.plan = plan;
     this.index = index;
     grid = plan.layout.grid();
+    coordinatePrecision =
+        grid.usesCoordinatePrecision() ? CoordinatePrecision.forTile(index) : null;
     List<String> names = plan.graph.getColumnNames();
     tileColumns = new int[names.size()];
     float32Columns = new boolean[names.size()];
@@ -154,6 +159,7 @@ public final class TileScan {
         Arrays.copyOf(constantColumns, constantCount),
         constants,
         float32Columns,
+        coordinatePrecision,
         coordinates.longitudeShift(),
         coordinates.quantumAxes(),
         coordinates.float32Axes(),

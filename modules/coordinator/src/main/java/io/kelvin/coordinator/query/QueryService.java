@@ -9,7 +9,6 @@ import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
-import io.kelvin.core.LanguageVersion;
 import io.kelvin.core.Query;
 import io.kelvin.planner.Feasibility;
 import io.kelvin.planner.QueryModel;
@@ -377,7 +376,9 @@ public final class QueryService {
         AcceptQuery.newBuilder()
             .setQueryId(term.getRandom().nextLong(1, Long.MAX_VALUE))
             .setQueryJson(query.json())
-            .setLanguageVersion(LanguageVersion.CURRENT.getNumber())
+            .setLanguageVersion(
+                LanguageVersions.selectVersion(query, term.getCatalog().getFeatureLevel())
+                    .getNumber())
             .setUser(user)
             .setDataset(query.dataset())
             .addAllVariableNames(query.getVariableNames());

@@ -121,11 +121,16 @@ record Binding(ReadingSpace space, SourceVariable variable, int[] axes) {
       values = copyDense(whole, strides, offset, shape.getReadingCount());
       view = shape.getDenseStrides();
     } else {
-      view =
-          new Strides(
-              offset, getFromEnd(strides, 3), getFromEnd(strides, 2), getFromEnd(strides, 1));
+      view = computeViewStrides(offset);
     }
     return new PackedColumn(name, whole.units(), whole.type(), values, view, whole.packing());
+  }
+
+  /** Requires that the view does not {@link #needsCopy need a copy}. */
+  Strides computeViewStrides(int offset) {
+    long[] strides = computeStrides();
+    return new Strides(
+        offset, getFromEnd(strides, 3), getFromEnd(strides, 2), getFromEnd(strides, 1));
   }
 
   private Object copyDense(PackedColumn whole, long[] strides, int offset, int readingCount) {

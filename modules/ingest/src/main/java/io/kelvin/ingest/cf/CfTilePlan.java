@@ -123,12 +123,16 @@ public final class CfTilePlan implements TilePlan {
                   false));
     }
 
+    Function<SourceVariable, ColumnReader> coordinateReaders =
+        variable -> ColumnReader.create(variable, 1, conventions, overrides, true);
     boundaryFinder =
         () ->
-            CfBoundaries.find(
-                catalog,
-                space,
-                variable -> ColumnReader.create(variable, 1, conventions, overrides, true));
+            CfBoundaries.find(catalog, space, coordinateReaders)
+                .or(
+                    () ->
+                        ProjectedGrid.findGrid(catalog, overrides)
+                            .flatMap(
+                                grid -> RasterBoundaries.find(grid, space, coordinateReaders)));
     addDimensionWarnings(warnings);
     description = createDescription(container.format(), skipped, warnings);
     componentLabels = new ComponentLabels(container, catalog, decoder);

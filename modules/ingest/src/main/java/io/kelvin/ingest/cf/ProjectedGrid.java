@@ -7,6 +7,7 @@ import io.kelvin.format.PackedType;
 import io.kelvin.format.Packing;
 import io.kelvin.ingest.IngestOptions;
 import io.kelvin.ingest.projection.MapProjection;
+import io.kelvin.ingest.projection.PixelCorners;
 import io.kelvin.ingest.source.ArrayStorage;
 import io.kelvin.ingest.source.Attributes;
 import io.kelvin.ingest.source.Dimension;
@@ -20,7 +21,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.DoubleBinaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -99,6 +99,20 @@ final class ProjectedGrid {
       List<SourceVariable> xs,
       List<SourceVariable> ys,
       Overrides overrides) {
+    SourceVariable x = xs.getFirst();
+    SourceVariable y = ys.getFirst();
+    return createGrid(catalog, xs, ys, overrides)
+        .map(ProjectedGrid::createGeolocation)
+        .orElseGet(
+            () -> new Geolocation(y, x, x.getElementCount() == 1 && y.getElementCount() == 1));
+  }
+
+  /** Returns nothing if the axes are themselves the longitudes and latitudes. */
+  private static Optional<ProjectedGrid> createGrid(
+      VariableCatalog catalog,
+      List<SourceVariable> xs,
+      List<SourceVariable> ys,
+      Overrides overrides) {
     List<GridMapping> mappings = catalog.findGridMappings();
     if (mappings.size() > 1 || xs.size() > 1 || ys.size() > 1) {
       throw Failures.createInvalid(
@@ -107,7 +121,6 @@ final class ProjectedGrid {
     }
     SourceVariable x = xs.getFirst();
     SourceVariable y = ys.getFirst();
-    boolean isScalar = x.getElementCount() == 1 && y.getElementCount() == 1;
     GridMapping.Georeference reference = mappings.getFirst().createGeoreference(x, y);
     Optional<MapProjection> projection = MapProjection.createIfProjected(reference.system());
     GridRotation rotation =
@@ -118,10 +131,10 @@ final class ProjectedGrid {
     if (projection.isEmpty()) {
       List.of(x, y).forEach(ProjectedGrid::checkDegrees);
       if (rotation == null) {
-        return new Geolocation(y, x, isScalar);
+        return Optional.empty();
       }
     }
-    ProjectedGrid grid =
+    return Optional.of(
         new ProjectedGrid(
             reference,
             projection.orElse(GEOGRAPHIC),
@@ -129,13 +142,61 @@ final class ProjectedGrid {
             y,
             isMeteosatAzimuth(mappings.getFirst(), reference.system(), x),
             rotation,
-            overrides);
+            overrides));
+  }
+
+  /** Returns the file's only grid, if it has one with a supported projection. */
+  static Optional<ProjectedGrid> findGrid(VariableCatalog catalog, Overrides overrides) {
+    List<SourceVariable> xs = findAxes(catalog, "x");
+    List<SourceVariable> ys = findAxes(catalog, "y");
+    if (catalog.findGridMappings().isEmpty() || xs.isEmpty() || ys.isEmpty()) {
+      return Optional.empty();
+    }
+    try {
+      return createGrid(catalog, xs, ys, overrides);
+    } catch (KelvinException _) {
+      return Optional.empty(); // Stated positions do not need a supported projection.
+    }
+  }
+
+  Geolocation createGeolocation() {
+    SourceVariable x = xReader.variable();
+    SourceVariable y = yReader.variable();
     String suffix = " from " + x.getName() + " and " + y.getName();
     String group = x.getGroupPath();
     return new Geolocation(
-        grid.createVariable(group + "latitude" + suffix, true),
-        grid.createVariable(group + "longitude" + suffix, false),
-        isScalar);
+        createVariable(group + "latitude" + suffix, true),
+        createVariable(group + "longitude" + suffix, false),
+        x.getElementCount() == 1 && y.getElementCount() == 1);
+  }
+
+  /** Returns the pixels' edges, if both axes are evenly spaced. */
+  Optional<PixelCorners.Raster> findRaster() {
+    double[] xs = xReader.read().decodeValues();
+    double[] ys = yReader.read().decodeValues();
+    if (isPointwise()
+        || !RasterBoundaries.isEvenlySpaced(xs)
+        || !RasterBoundaries.isEvenlySpaced(ys)) {
+      return Optional.empty();
+    }
+    double[] xEdges = RasterBoundaries.computeEdges(xs);
+    double[] yEdges = RasterBoundaries.computeEdges(ys);
+    return Optional.of(
+        new PixelCorners.Raster(
+            projection,
+            ys.length,
+            xs.length,
+            (row, column) -> toMapX(xEdges[column], yEdges[row]),
+            (row, column) -> toMapY(xEdges[column], yEdges[row])));
+  }
+
+  private double toMapX(double x, double y) {
+    return (rotation == null ? x : rotation.rotateX(x, y))
+        * (isMeteosatAzimuth ? -xFactor : xFactor);
+  }
+
+  private double toMapY(double x, double y) {
+    return (rotation == null ? y : rotation.rotateY(x, y)) * yFactor;
   }
 
   /**
@@ -374,16 +435,12 @@ final class ProjectedGrid {
     if (isMeteosatAzimuth) {
       checkOriginalAzimuth(xs);
     }
-    double eastwardFactor = isMeteosatAzimuth ? -xFactor : xFactor;
     boolean isPointwise = isPointwise();
     double[] other = new double[target.length];
-    DoubleBinaryOperator toX = rotation == null ? (x, _) -> x : rotation::rotateX;
-    DoubleBinaryOperator toY = rotation == null ? (_, y) -> y : rotation::rotateY;
     projection.locatePixels(
         xs.length,
-        (row, column) ->
-            toX.applyAsDouble(xs[column], ys[isPointwise ? column : row]) * eastwardFactor,
-        (row, column) -> toY.applyAsDouble(xs[column], ys[isPointwise ? column : row]) * yFactor,
+        (row, column) -> toMapX(xs[column], ys[isPointwise ? column : row]),
+        (row, column) -> toMapY(xs[column], ys[isPointwise ? column : row]),
         isLat ? other : target,
         isLat ? target : other);
     pendingValues = other;

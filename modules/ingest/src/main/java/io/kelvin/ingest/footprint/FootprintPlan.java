@@ -3,6 +3,8 @@ package io.kelvin.ingest.footprint;
 import io.kelvin.core.FootprintColumns;
 import io.kelvin.core.TileMetadata;
 import io.kelvin.format.PackedColumn;
+import io.kelvin.format.PackedType;
+import io.kelvin.format.Packing;
 import io.kelvin.format.TileData;
 import io.kelvin.ingest.FileDescription;
 import io.kelvin.ingest.source.CellBoundaries;
@@ -19,6 +21,9 @@ public final class FootprintPlan implements TilePlan {
   /** The decoded coordinates, and the offsets of the corners. */
   private static final int HEAP_BYTES_PER_READING =
       2 * (Double.BYTES + FootprintColumns.CORNER_COUNT * Integer.BYTES);
+
+  /** Coordinates that are all multiples of this, as on a grid of 1/4 degree, were not rounded. */
+  private static final double MIN_EXACT_STEP_DEGREES = 0x1p-12;
 
   private final TilePlan plan;
   private final @Nullable CellBoundaries boundaries;
@@ -60,6 +65,7 @@ public final class FootprintPlan implements TilePlan {
         description.estimatedHeapBytes()
             + (boundaries == null ? 0 : boundaries.estimateHeapBytes())
             + (description.layout().equals("grid")
+                    && (boundaries == null || !boundaries.allowsEstimates())
                 ? 0
                 : HEAP_BYTES_PER_READING * description.readingCount()));
   }
@@ -72,7 +78,12 @@ public final class FootprintPlan implements TilePlan {
     Footprints footprints =
         GridFootprints.isApplicable(tile, latBoundaries, lonBoundaries)
             ? GridFootprints.computeFootprints(tile, latBoundaries, lonBoundaries)
-            : new SwathFootprints(tile, latBoundaries, lonBoundaries).computeFootprints();
+            : new SwathFootprints(
+                    tile,
+                    latBoundaries,
+                    lonBoundaries,
+                    boundaries != null && boundaries.allowsEstimates())
+                .computeFootprints();
     if (footprints.chords().getCount() == 0 && hasPositions(tile)) {
       throw Failures.createInvalid(
           "--footprints found no reading whose corners, from %s, are valid and within %d degrees of it"
@@ -81,7 +92,38 @@ public final class FootprintPlan implements TilePlan {
     }
     List<PackedColumn> variables = new ArrayList<>(tile.variables());
     variables.addAll(footprints.createColumns());
-    return new TileData(tile.shape(), tile.lat(), tile.lon(), tile.time(), variables);
+    return new TileData(
+        tile.shape(),
+        narrowToFloat32(tile.lat()),
+        narrowToFloat32(tile.lon()),
+        tile.time(),
+        variables);
+  }
+
+  /**
+   * Returns rounded float32 values that were widened to float64 in their original type, from which
+   * a query takes their precision. No value changes.
+   */
+  private static PackedColumn narrowToFloat32(PackedColumn coordinate) {
+    if (coordinate.type() != PackedType.FLOAT64) {
+      return coordinate;
+    }
+    double[] values = coordinate.decodeValues();
+    if (Arrays.stream(values).anyMatch(value -> Double.compare((float) value, value) != 0)
+        || Arrays.stream(values).noneMatch(value -> Math.abs(value % MIN_EXACT_STEP_DEGREES) > 0)) {
+      return coordinate;
+    }
+    float[] narrowed = new float[values.length];
+    for (int index = 0; index < values.length; index++) {
+      narrowed[index] = (float) values[index];
+    }
+    return new PackedColumn(
+        coordinate.name(),
+        coordinate.units(),
+        PackedType.FLOAT32,
+        narrowed,
+        coordinate.strides(),
+        Packing.IDENTITY);
   }
 
   @Override

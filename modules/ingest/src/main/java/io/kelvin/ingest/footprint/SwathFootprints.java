@@ -31,6 +31,7 @@ final class SwathFootprints {
   private final Shape shape;
 
   private final Strides strides;
+  private final boolean allowsEstimates;
   private final Coordinate latitudes;
   private final Coordinate longitudes;
   private final List<Coordinate> cornerLatitudes;
@@ -40,7 +41,11 @@ final class SwathFootprints {
 
   /** The boundaries are four corners, two edges, or empty if the file has none. */
   SwathFootprints(
-      TileData tile, List<PackedColumn> latBoundaries, List<PackedColumn> lonBoundaries) {
+      TileData tile,
+      List<PackedColumn> latBoundaries,
+      List<PackedColumn> lonBoundaries,
+      boolean allowsEstimates) {
+    this.allowsEstimates = allowsEstimates || latBoundaries.isEmpty();
     boolean variesByLayer =
         Stream.of(List.of(tile.lat(), tile.lon()), latBoundaries, lonBoundaries)
             .flatMap(List::stream)
@@ -93,21 +98,19 @@ final class SwathFootprints {
     int endRow = Math.min(shape.rowCount(), firstRow + BAND_ROW_COUNT);
     int firstHaloRow = Math.max(0, firstRow - NeighborCorners.HALO_ROW_COUNT);
     int endHaloRow = Math.min(shape.rowCount(), endRow + NeighborCorners.HALO_ROW_COUNT);
-    NeighborCorners neighbors =
-        cornerLatitudes.isEmpty()
-            ? new NeighborCorners(getCenters(layer, firstHaloRow, endHaloRow))
-            : null;
+    NeighborCorners neighbors = null;
     DoubleSummaryStatistics chords = new DoubleSummaryStatistics();
     for (int row = firstRow; row < endRow; row++) {
       for (int column = 0; column < shape.columnCount(); column++) {
-        Vector3[] corners =
-            neighbors == null
-                ? getFileCorners(layer, row, column)
-                : neighbors.computeCorners(row - firstHaloRow, column);
         Vector3 center = getCenter(layer, row, column);
-        double chord = 0;
-        for (Vector3 corner : corners) {
-          chord = Math.max(chord, corner.subtract(center).getLength());
+        Vector3[] corners = getFileCorners(layer, row, column);
+        double chord = measureChord(center, corners);
+        if (!(chord > 0) && allowsEstimates) {
+          if (neighbors == null) {
+            neighbors = new NeighborCorners(getCenters(layer, firstHaloRow, endHaloRow));
+          }
+          corners = neighbors.computeCorners(row - firstHaloRow, column);
+          chord = measureChord(center, corners);
         }
         if (chord > 0 && chord <= Footprints.MAX_CHORD) {
           chords.accept(chord);
@@ -116,6 +119,15 @@ final class SwathFootprints {
       }
     }
     return chords;
+  }
+
+  /** Returns 0 without corners, and NaN if one has no position. */
+  private static double measureChord(Vector3 center, Vector3[] corners) {
+    double chord = 0;
+    for (Vector3 corner : corners) {
+      chord = Math.max(chord, corner.subtract(center).getLength());
+    }
+    return chord;
   }
 
   private Vector3[][] getCenters(int layer, int firstRow, int endRow) {
@@ -135,8 +147,8 @@ final class SwathFootprints {
   }
 
   private Vector3[] getFileCorners(int layer, int row, int column) {
-    Vector3[] corners = new Vector3[CORNER_COUNT];
-    for (int corner = 0; corner < CORNER_COUNT; corner++) {
+    Vector3[] corners = new Vector3[cornerLatitudes.size()];
+    for (int corner = 0; corner < corners.length; corner++) {
       double latitude = cornerLatitudes.get(corner).getDegrees(layer, row, column);
       // The boundaries of a reading at a pole can run past it.
       boolean isValid = Math.abs(latitude) <= 90 + Footprints.MAX_RADIUS_DEGREES;

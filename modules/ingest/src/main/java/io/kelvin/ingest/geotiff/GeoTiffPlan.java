@@ -19,6 +19,8 @@ import io.kelvin.ingest.layout.Layout;
 import io.kelvin.ingest.layout.LayoutRequest;
 import io.kelvin.ingest.projection.GeographicShift;
 import io.kelvin.ingest.projection.MapProjection;
+import io.kelvin.ingest.projection.PixelCorners;
+import io.kelvin.ingest.source.CellBoundaries;
 import io.kelvin.ingest.source.CopiedScaling;
 import io.kelvin.ingest.source.Failures;
 import io.kelvin.ingest.source.FileTime;
@@ -345,6 +347,22 @@ public final class GeoTiffPlan implements TilePlan {
         createCoordinate("lon", lons, dense),
         time.toColumn(),
         variables);
+  }
+
+  @Override
+  public Optional<CellBoundaries> findBoundaries() {
+    if (isRegularGrid()) {
+      return Optional.empty();
+    }
+    PixelCorners.Raster edges =
+        new PixelCorners.Raster(
+            projection == null ? (_, _, _, _) -> {} : projection,
+            raster.rowCount,
+            raster.columnCount,
+            (row, column) -> transform.getX(row - 0.5, column - 0.5),
+            (row, column) -> transform.getY(row - 0.5, column - 0.5));
+    return Optional.of(
+        new PixelCorners(edges, new Strides(0, 0, raster.columnCount + 1, 1), () -> true));
   }
 
   @Override

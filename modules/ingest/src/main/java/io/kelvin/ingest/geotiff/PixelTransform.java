@@ -69,11 +69,11 @@ record PixelTransform(
     return xPerRow == 0 && yPerColumn == 0;
   }
 
-  double getX(int row, int column) {
+  double getX(double row, double column) {
     return (column + columnShift) * xPerColumn + (row + rowShift) * xPerRow + originX;
   }
 
-  double getY(int row, int column) {
+  double getY(double row, double column) {
     return (column + columnShift) * yPerColumn + (row + rowShift) * yPerRow + originY;
   }
 }

@@ -10,7 +10,12 @@ public interface CellBoundaries {
 
   long estimateHeapBytes();
 
-  /** Returns one column per corner or edge. */
+  /** Returns whether a reading with a missing corner gets its corners from its neighbours. */
+  default boolean allowsEstimates() {
+    return false;
+  }
+
+  /** Returns one column per corner or edge, or none if they do not apply to the readings. */
   List<PackedColumn> readLatitudes();
 
   List<PackedColumn> readLongitudes();
