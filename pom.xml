@@ -171,7 +171,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.5.3</version>
         <configuration>
-          <argLine>--add-modules=jdk.incubator.vector --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+          <argLine>--add-modules=jdk.incubator.vector --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -XX:+UnlockDiagnosticVMOptions -XX:-ReduceAllocationMerges</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <reportsDirectory>${kelvin.report_directory}</reportsDirectory>
           <systemPropertyVariables>

@@ -42,6 +42,9 @@ public record JvmSizing(Role role, long memoryBytes, int coreCount) {
                 "-XX:+ExitOnOutOfMemoryError",
                 "-XX:-UsePerfData",
                 "-XX:+UseCompactObjectHeaders",
+                "-XX:+UnlockDiagnosticVMOptions",
+                // JDK 25 miscompiles with it; see journal/bugs/bug-K700. bin/kelvin has this too.
+                "-XX:-ReduceAllocationMerges",
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",
                 "-XX:ActiveProcessorCount=" + getActiveCoreCount()));
@@ -86,10 +89,7 @@ public record JvmSizing(Role role, long memoryBytes, int coreCount) {
     if (directives == null || !getOptions().contains("-XX:TieredStopAtLevel=1")) {
       return List.of();
     }
-    return List.of(
-        "-XX:TieredStopAtLevel=4",
-        "-XX:+UnlockDiagnosticVMOptions",
-        "-XX:CompilerDirectivesFile=" + directives);
+    return List.of("-XX:TieredStopAtLevel=4", "-XX:CompilerDirectivesFile=" + directives);
   }
 
   /** Returns the resident memory to plan for when many nodes share a machine. */
@@ -176,7 +176,6 @@ public record JvmSizing(Role role, long memoryBytes, int coreCount) {
     // All else is too rarely run to repay it, and would delay the kernels in its queue.
     Path directives = Installation.getConfFile("compiler-directives.json");
     if (directives != null) {
-      options.add("-XX:+UnlockDiagnosticVMOptions");
       options.add("-XX:CompilerDirectivesFile=" + directives);
     }
     return options;
