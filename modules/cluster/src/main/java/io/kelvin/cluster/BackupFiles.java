@@ -10,6 +10,7 @@ import io.kelvin.protocol.BackupFileName;
 import io.kelvin.protocol.BackupMethods;
 import io.kelvin.protocol.proto.BackupListing;
 import io.kelvin.protocol.proto.WriteBackupRequest;
+import io.kelvin.transport.PageCache;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.Channels;
@@ -57,8 +58,11 @@ public final class BackupFiles {
     }
   }
 
+  /** Reads from the disk, since the page cache would hide its damage. */
   public ByteString readPart(String name, long offset) throws IOException {
-    try (InputStream input = Files.newInputStream(resolveFile(name))) {
+    try (FileChannel channel = FileChannel.open(resolveFile(name))) {
+      PageCache.evictFile(channel);
+      InputStream input = Channels.newInputStream(channel);
       input.skipNBytes(offset);
       return ByteString.copyFrom(input.readNBytes(BackupMethods.PART_BYTES));
     }

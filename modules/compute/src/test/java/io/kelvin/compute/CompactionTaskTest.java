@@ -23,7 +23,6 @@ import io.kelvin.protocol.proto.CompactionInput;
 import io.kelvin.protocol.proto.CompactionTaskId;
 import io.kelvin.protocol.proto.CompactionTaskResult;
 import io.kelvin.protocol.proto.CompactionTaskStatus;
-import io.kelvin.protocol.proto.ConfirmBlobResponse;
 import io.kelvin.protocol.proto.PlanSegmentsTask;
 import io.kelvin.protocol.proto.PutBlobResponse;
 import io.kelvin.protocol.proto.SegmentContent;
@@ -31,6 +30,7 @@ import io.kelvin.protocol.proto.SegmentGroup;
 import io.kelvin.protocol.proto.SegmentPlan;
 import io.kelvin.protocol.proto.SegmentShape;
 import io.kelvin.protocol.proto.StartCompactionTaskRequest;
+import io.kelvin.protocol.proto.StatBlobResponse;
 import io.kelvin.protocol.proto.SwapFiles;
 import io.kelvin.protocol.proto.TileSection;
 import io.kelvin.synthetic.SyntheticDataset;
@@ -180,7 +180,7 @@ final class CompactionTaskTest {
           return createResponse(PutBlobResponse.newBuilder().setIsComplete(true).build());
         });
     target.register(
-        BlobMethods.CONFIRM_BLOB, _ -> createResponse(ConfirmBlobResponse.getDefaultInstance()));
+        BlobMethods.STAT_BLOB, _ -> createResponse(StatBlobResponse.getDefaultInstance()));
 
     CompactionTaskResult result =
         runTask(createWholeBuild(List.of(addresses.getFirst(), target.getAddress())));

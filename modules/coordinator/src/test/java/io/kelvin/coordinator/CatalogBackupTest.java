@@ -12,6 +12,7 @@ import io.kelvin.cluster.BackupService;
 import io.kelvin.coordinator.backup.BackupOptions;
 import io.kelvin.coordinator.backup.CatalogBackups;
 import io.kelvin.coordinator.backup.CommandBuffer;
+import io.kelvin.coordinator.membership.Node;
 import io.kelvin.coordinator.restore.BackupSource;
 import io.kelvin.coordinator.restore.CatalogRebuilder;
 import io.kelvin.coordinator.restore.RebuiltCatalog;
@@ -107,6 +108,32 @@ class CatalogBackupTest {
     cluster.network.requestDelayMillis = _ -> 1;
     cluster.loop.runUntil(() -> cluster.getStoredBlobIds().size() == 1, 120_000);
     assertTrue(rebuildWithout(List.of()).catalog().findSegment(segmentId).isPresent());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void damagedBackupIsWrittenAgainBeforeInputsAreDeleted(boolean isSnapshot) throws IOException {
+    startCluster(TestCluster.createWithSegments(2, 1), BUFFER_BYTES);
+    cluster.ingestTiles(2);
+    damageFiles(isSnapshot);
+    long segmentId = cluster.swapTiles();
+    cluster.loop.runUntil(() -> cluster.getStoredBlobIds().size() == 1, 20_000);
+    assertTrue(rebuildWithout(List.of()).catalog().findSegment(segmentId).isPresent());
+  }
+
+  @Test
+  void drainWaitsForABackupAndSaysSo() {
+    startCluster(3, 1, BUFFER_BYTES);
+    cluster.ingestTiles(6);
+    cluster.network.requestDelayMillis =
+        call -> call.method().equals(BackupMethods.READ_BACKUP) || isWrite(call) ? -1 : 1;
+    Node node = cluster.getMember(cluster.storageNodes.getFirst());
+    cluster.await(cluster.getLeader().membership().setDraining(node, true));
+    cluster.loop.runFor(90_000);
+    assertTrue(
+        cluster.getLeader().replication().findDrainObstacle(node).orElseThrow().contains("backup"));
+    cluster.network.requestDelayMillis = _ -> 1;
+    cluster.loop.runUntil(() -> cluster.getLeader().isDrained(node), 120_000);
   }
 
   @Test
@@ -356,6 +383,14 @@ class CatalogBackupTest {
             .sorted(Comparator.comparingLong(BackupFileName::commandCount))
             .map(file -> dataDirectory.resolve("catalog-backups").resolve(file.toString()))
             .toList();
+  }
+
+  private void damageFiles(boolean isSnapshot) throws IOException {
+    for (FakeNode node : cluster.storageNodes) {
+      for (Path file : listFiles(node, isSnapshot)) {
+        flipByte(file, 0.5);
+      }
+    }
   }
 
   private static void flipByte(Path file, double fraction) throws IOException {

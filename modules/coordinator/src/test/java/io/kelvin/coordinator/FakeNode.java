@@ -5,6 +5,8 @@ import com.google.protobuf.MessageLite;
 import io.kelvin.coordinator.membership.Node;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
+import io.kelvin.protocol.BlobHeader;
+import io.kelvin.protocol.BlobMessages;
 import io.kelvin.protocol.BlobMethods;
 import io.kelvin.protocol.DriverMethods;
 import io.kelvin.protocol.FeatureLevels;
@@ -29,13 +31,18 @@ import io.kelvin.protocol.proto.NodeInfo;
 import io.kelvin.protocol.proto.NodeRole;
 import io.kelvin.protocol.proto.PlanUsage;
 import io.kelvin.protocol.proto.PreviewResultResponse;
+import io.kelvin.protocol.proto.ReadBlobsRequest;
+import io.kelvin.protocol.proto.ReadBlobsResponse;
 import io.kelvin.protocol.proto.ReadChunkResponse;
 import io.kelvin.protocol.proto.ReportProgressRequest;
 import io.kelvin.protocol.proto.Reservation;
 import io.kelvin.protocol.proto.StartDriverRequest;
 import io.kelvin.protocol.proto.StatBlobResponse;
+import io.kelvin.transport.Envelope;
 import io.kelvin.transport.Method;
+import io.kelvin.transport.Payload;
 import io.kelvin.transport.Transport;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -53,6 +60,10 @@ final class FakeNode {
   static final long MEMORY_BYTES = 64 << 20;
   static final StatBlobResponse TILE_HEADER =
       StatBlobResponse.newBuilder().setLength(1_000).build();
+
+  /** What a read of any file returns. */
+  private static final byte[] TILE = SegmentAdoptionTest.encodeTile();
+
   private static final int PAGE_LENGTH = 16;
   private static final Comparator<Fence> FENCE_ORDER =
       Comparator.comparingLong(Fence::getNextBlobId)
@@ -177,6 +188,7 @@ final class FakeNode {
         transport,
         BlobMethods.LIST_DAMAGED_BLOBS,
         _ -> ListDamagedBlobsResponse.getDefaultInstance());
+    transport.register(BlobMethods.READ_BLOBS, request -> readRange(request.message(), TILE));
     serve(transport, BlobMethods.DELETE_BLOBS, this::deleteBlobs);
     serve(transport, BlobMethods.COPY_BLOB, this::copyBlob);
     serve(transport, BlobMethods.STAT_BLOB, this::statBlob);
@@ -205,6 +217,20 @@ final class FakeNode {
         _ -> PreviewResultResponse.newBuilder().setWidth(1).build());
     sendHeartbeat(info);
     return transport;
+  }
+
+  /** Serves the first range of {@code request} from a blob with {@code content}. */
+  static CompletableFuture<Envelope<ReadBlobsResponse>> readRange(
+      ReadBlobsRequest request, byte[] content) {
+    BlobHeader header =
+        new BlobHeader(BlobMessages.createTileId(request.getIds(0)), content.length, 0);
+    ByteBuffer range =
+        ByteBuffer.allocate(BlobHeader.LENGTH + content.length)
+            .put(header.encode())
+            .put(content)
+            .slice(BlobHeader.LENGTH + (int) request.getOffsets(0), request.getLengths(0));
+    return CompletableFuture.completedFuture(
+        new Envelope<>(ReadBlobsResponse.getDefaultInstance(), Payload.wrap(range)));
   }
 
   void kill() {

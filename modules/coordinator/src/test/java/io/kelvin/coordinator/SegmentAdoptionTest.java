@@ -17,8 +17,6 @@ import io.kelvin.format.Strides;
 import io.kelvin.format.TileData;
 import io.kelvin.format.TileEncoder;
 import io.kelvin.format.TileIndex;
-import io.kelvin.protocol.BlobHeader;
-import io.kelvin.protocol.BlobMessages;
 import io.kelvin.protocol.BlobMethods;
 import io.kelvin.protocol.LeaderMethods;
 import io.kelvin.protocol.proto.Command;
@@ -31,7 +29,6 @@ import io.kelvin.protocol.proto.SwapFiles;
 import io.kelvin.protocol.proto.TileRecord;
 import io.kelvin.protocol.proto.TileUpload;
 import io.kelvin.transport.Envelope;
-import io.kelvin.transport.Payload;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -194,7 +191,32 @@ class SegmentAdoptionTest {
     assertEquals(Set.of(west), cluster.getStoredBlobIds());
   }
 
-  private static byte[] encodeTile() {
+  @Test
+  void unknownFileStaysWhileItCannotBeRead() throws IOException {
+    byte[] backup = captureCatalog();
+    long unknown = writeSegment(tiles, 0, 1);
+    restoreBackup(backup);
+    cluster.await(cluster.getLeader().replication().enableCollection(1));
+    areReadsFailing = true;
+    cluster.loop.runFor(COLLECTION_MILLIS);
+    assertTrue(cluster.getStoredBlobIds().contains(unknown));
+    areReadsFailing = false;
+    cluster.loop.runFor(COLLECTION_MILLIS);
+    assertEquals(Set.copyOf(getTileIds()), cluster.getStoredBlobIds());
+  }
+
+  @Test
+  void unknownSegmentStaysIfAMembersOwnFileIsDamaged() throws IOException {
+    byte[] backup = captureCatalog();
+    long unknown = writeSegment(tiles, 0, 1);
+    restoreBackup(backup);
+    cluster.await(cluster.getLeader().replication().enableCollection(1));
+    cluster.storageNodes.forEach(node -> node.corruptTiles.add(getTileIds().getFirst()));
+    cluster.loop.runFor(COLLECTION_MILLIS);
+    assertTrue(cluster.getStoredBlobIds().contains(unknown));
+  }
+
+  static byte[] encodeTile() {
     Shape shape = Shape.ofRows(SIDE, SIDE);
     double[] axis = IntStream.range(0, SIDE).mapToDouble(index -> 0.01 * index).toArray();
     return TileEncoder.encode(
@@ -281,19 +303,9 @@ class SegmentAdoptionTest {
   }
 
   private CompletableFuture<Envelope<ReadBlobsResponse>> readRange(ReadBlobsRequest request) {
-    byte[] content = contentsByBlobId.get(request.getIds(0));
-    ByteBuffer file =
-        ByteBuffer.allocate(BlobHeader.LENGTH + content.length)
-            .put(
-                new BlobHeader(BlobMessages.createTileId(request.getIds(0)), content.length, 0)
-                    .encode())
-            .put(content);
-    ByteBuffer range =
-        file.slice(
-            BlobHeader.LENGTH + (int) request.getOffsets(0),
-            areReadsFailing ? 0 : request.getLengths(0));
-    return CompletableFuture.completedFuture(
-        new Envelope<>(ReadBlobsResponse.getDefaultInstance(), Payload.wrap(range)));
+    return FakeNode.readRange(
+        areReadsFailing ? request.toBuilder().setLengths(0, 0).build() : request,
+        contentsByBlobId.get(request.getIds(0)));
   }
 
   private byte[] captureCatalog() throws IOException {

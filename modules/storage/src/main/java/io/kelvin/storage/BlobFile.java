@@ -97,6 +97,10 @@ final class BlobFile {
     return fileLength;
   }
 
+  void evictPages() {
+    PageCache.evictFile(channel);
+  }
+
   void startLoading(Extent extent) {
     PageCache.startLoading(channel, extent.start(), extent.getLength());
   }

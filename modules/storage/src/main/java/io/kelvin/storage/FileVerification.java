@@ -1,5 +1,6 @@
 package io.kelvin.storage;
 
+import io.kelvin.protocol.BlobHeader;
 import io.kelvin.storage.BlobStore.Condition;
 import io.kelvin.transport.PageCache;
 import io.kelvin.transport.Payload;
@@ -28,8 +29,12 @@ final class FileVerification implements BlobStore.Verification {
   private @Nullable BlobFile file;
   private BlobStore.@Nullable Info info;
   private long offset;
+  private boolean hasDamagedHeader;
 
-  /** Opens nothing yet. With {@code bypassesCache}, pieces are verified on disk threads only. */
+  /**
+   * Opens nothing yet. With {@code bypassesCache}, even cached pages are read from the disk, and
+   * pieces are verified on disk threads only.
+   */
   FileVerification(
       Path path, BlobKey key, PayloadPool pool, RunningReads runningReads, boolean bypassesCache) {
     this.path = path;
@@ -41,6 +46,15 @@ final class FileVerification implements BlobStore.Verification {
 
   @Override
   public @Nullable Condition verifyNextPiece(DiskMeter meter) {
+    Condition condition = readNextPiece(meter);
+    if (bypassesCache && file != null && condition != null && condition != Condition.INTACT) {
+      // The verification that decides on a quarantine must not find intact pages in the cache.
+      file.evictPages();
+    }
+    return condition;
+  }
+
+  private @Nullable Condition readNextPiece(DiskMeter meter) {
     try (RunningReads.Read running = runningReads.startRead()) {
       if (file == null) {
         FileChannel channel = FileChannel.open(path);
@@ -55,6 +69,9 @@ final class FileVerification implements BlobStore.Verification {
       Extent piece = new Extent(offset, Math.min(fileLength, offset + PIECE_LENGTH));
       readPiece(file, piece, meter, running);
       offset = piece.end();
+      if (hasDamagedHeader) {
+        return Condition.CORRUPT;
+      }
       if (offset < fileLength) {
         return null;
       }
@@ -77,17 +94,21 @@ final class FileVerification implements BlobStore.Verification {
 
   private void readPiece(BlobFile source, Extent piece, DiskMeter meter, RunningReads.Read running)
       throws IOException {
-    boolean isCached = source.isCached(piece.start(), piece.getLength());
+    boolean isCached = !bypassesCache && source.isCached(piece.start(), piece.getLength());
     List<Extent> reads = Extent.planReads(List.of(piece));
     if (!isCached && !bypassesCache) {
       reads.forEach(source::startLoading);
     }
     try (DirectReader directReader = new DirectReader()) {
       for (Extent read : reads) {
-        ByteBuffer bytes = bypassesCache && !isCached ? directReader.tryRead(path, read) : null;
+        ByteBuffer bytes = bypassesCache ? directReader.tryRead(path, read) : null;
         if (bytes != null) {
+          hasDamagedHeader |= read.start() == 0 && BlobHeader.parse(key.toMessage(), bytes) == null;
           checksum.update(bytes.position(read.start() == 0 ? BlobFile.HEADER_LENGTH : 0));
         } else {
+          if (bypassesCache && source.isCached(read.start(), read.getLength())) {
+            source.evictPages();
+          }
           readThroughCache(source, read, isCached, running);
         }
         running.recordProgress();

@@ -189,6 +189,21 @@ class ColdReadTest {
   }
 
   @Test
+  void verificationReadsCachedPagesFromTheDisk() {
+    BlobKey key = addTile(1);
+    assertEquals(BlobStore.Condition.INTACT, node.store.verify(key));
+    long[] readBytes = {0};
+    try (BlobStore.Verification verification = node.store.startVerification(key)) {
+      BlobStore.Condition condition = null;
+      while (condition == null) {
+        condition = verification.verifyNextPiece((byteCount, _) -> readBytes[0] += byteCount);
+      }
+      assertEquals(BlobStore.Condition.INTACT, condition);
+    }
+    assertTrue(readBytes[0] >= BYTES.length, readBytes[0] + " bytes were read from the disk");
+  }
+
+  @Test
   void scrubReadsPastThePageCacheAndFindsDamage() throws Exception {
     BlobKey key = addTile(1);
     BlobVerifier verifier = new BlobVerifier(node.service.getContext());

@@ -10,8 +10,10 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import com.tngtech.archunit.lang.syntax.ArchRuleDefinition;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
+import io.kelvin.protocol.BlobMethods;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
@@ -98,6 +100,28 @@ class ArchitectureTest {
         .beFreeOfCycles()
         .ignoreDependency(alwaysTrue(), belongToAnyOf(KelvinException.class, ErrorCode.class))
         .ignoreDependency(resideInAPackage("io.kelvin.ingest.."), alwaysTrue())
+        .check(CLASSES);
+  }
+
+  @Test
+  void onlyTheDeletionGuardDeletesTiles() {
+    ArchRuleDefinition.methods()
+        .that()
+        .haveName("deleteTiles")
+        .and()
+        .areDeclaredIn("io.kelvin.coordinator.replication.BlobClient")
+        .should()
+        .onlyBeCalled()
+        .byClassesThat()
+        .haveSimpleName("DeletionGuard")
+        .check(CLASSES);
+    noClasses()
+        .that()
+        .resideInAPackage("io.kelvin.coordinator..")
+        .and()
+        .doNotHaveSimpleName("BlobClient")
+        .should()
+        .accessField(BlobMethods.class, "DELETE_BLOBS")
         .check(CLASSES);
   }
 

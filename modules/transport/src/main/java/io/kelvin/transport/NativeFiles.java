@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class NativeFiles {
   static final int POSIX_FADV_RANDOM = 1;
   static final int POSIX_FADV_WILLNEED = 3;
+  static final int POSIX_FADV_DONTNEED = 4;
   static final long MAP_FAILED = -1;
 
   private static final int PROT_READ = 1;

@@ -52,6 +52,13 @@ public final class PageCache implements AutoCloseable {
     }
   }
 
+  /** Drops the file's clean pages, so that the next read comes from the disk. */
+  public static void evictFile(FileChannel file) {
+    if (NativeFiles.isAvailable()) {
+      NativeFiles.adviseAccess(file, 0, 0, NativeFiles.POSIX_FADV_DONTNEED);
+    }
+  }
+
   /**
    * Returns memory that is never freed, and physically contiguous if the kernel grants a huge page;
    * or null on other systems. A direct read into scattered pages is split into several requests.

@@ -8,22 +8,22 @@ import io.kelvin.protocol.BlobWriter;
 import io.kelvin.protocol.PeerProber;
 import io.kelvin.protocol.proto.BlobCopy;
 import io.kelvin.protocol.proto.BlobId;
-import io.kelvin.protocol.proto.ConfirmBlobResponse;
+import io.kelvin.protocol.proto.StatBlobResponse;
 import io.kelvin.transport.Failures;
 import io.kelvin.transport.Payload;
 import io.kelvin.transport.Transport;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Stores the copies of a verified segment, and has each one read back. */
+/**
+ * Stores the copies of a verified segment, and compares their headers. The leader has them read in
+ * full before it deletes the inputs.
+ */
 record SegmentReplication(TaskContext context, Spool file, int length, int checksum)
     implements BlobWriter.Source {
   private static final long PIECE_TIMEOUT_MILLIS = 60_000;
   private static final long PROBE_INTERVAL_MILLIS = 2_000;
   private static final long PROBE_TIMEOUT_MILLIS = 5_000;
-
-  /** The read-back waits behind those of other segments, within repair's share of the disk. */
-  private static final int CONFIRM_TIMEOUT_FACTOR = 2;
 
   /** Fails unless every target has the file, and only once no write is in progress. */
   CompletableFuture<List<BlobCopy>> storeCopies(long blobId, List<String> targetAddresses) {
@@ -51,15 +51,15 @@ record SegmentReplication(TaskContext context, Spool file, int length, int check
 
   private CompletableFuture<BlobCopy> storeCopy(BlobId blob, String address) {
     Transport transport = context.blobs().transport();
-    long confirmMillis = CONFIRM_TIMEOUT_FACTOR * BlobMethods.getConfirmTimeoutMillis(length);
+
     return watchCall(
             address, BlobWriter.write(transport, address, blob, this, PIECE_TIMEOUT_MILLIS))
         .thenCompose(
             written ->
                 watchCall(
                         address,
-                        transport.call(address, BlobMethods.CONFIRM_BLOB, blob, confirmMillis))
-                    .thenApply(confirmation -> checkConfirmation(written, confirmation)))
+                        transport.call(address, BlobMethods.STAT_BLOB, blob, PIECE_TIMEOUT_MILLIS))
+                    .thenApply(header -> checkHeader(written, header)))
         .exceptionally(
             failure -> {
               context.state().recordFailedTarget(address);
@@ -71,12 +71,10 @@ record SegmentReplication(TaskContext context, Spool file, int length, int check
             });
   }
 
-  private BlobCopy checkConfirmation(BlobCopy written, ConfirmBlobResponse confirmation) {
-    if (!confirmation.getCopy().equals(written)
-        || confirmation.getInfo().getLength() != length
-        || confirmation.getInfo().getChecksum() != checksum) {
+  private BlobCopy checkHeader(BlobCopy written, StatBlobResponse header) {
+    if (header.getLength() != length || header.getChecksum() != checksum) {
       throw new KelvinException(
-          ErrorCode.CORRUPT_DATA, "the node has restarted, or has read back another file");
+          ErrorCode.CORRUPT_DATA, "the node has read back the header of another file");
     }
     return written;
   }

@@ -14,8 +14,8 @@ public record AbsentBackups(Catalog catalog) implements CatalogBackups {
   }
 
   @Override
-  public boolean isRestorable(long commandCount) {
-    return true;
+  public CompletableFuture<Boolean> verifyBackup(long commandCount) {
+    return CompletableFuture.completedFuture(true);
   }
 
   @Override

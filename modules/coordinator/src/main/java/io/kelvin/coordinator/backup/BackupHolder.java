@@ -25,6 +25,7 @@ final class BackupHolder {
   private final CommandBuffer buffer;
   private final Node node;
   private final long incarnation;
+  private final WrittenFiles writtenFiles;
 
   /** The node has fsynced the commands above {@code startCount}, up to {@code savedCount}. */
   private long startCount;
@@ -40,12 +41,17 @@ final class BackupHolder {
     this.buffer = buffer;
     this.node = node;
     incarnation = node.getIncarnation();
+    writtenFiles = new WrittenFiles(term, node);
     startCount = buffer.getFirstCount() - 1;
     savedCount = startCount;
   }
 
   Node getNode() {
     return node;
+  }
+
+  WrittenFiles getWrittenFiles() {
+    return writtenFiles;
   }
 
   /** A node that has restarted may have an empty disk. */
@@ -140,6 +146,7 @@ final class BackupHolder {
                       .build();
               return term.call(
                       node.getAddress(), BackupMethods.WRITE_BACKUP, request, WRITE_TIMEOUT_MILLIS)
+                  .thenRun(() -> writtenFiles.recordPart(name, offset, data, isLast))
                   .thenCompose(
                       _ ->
                           isLast

@@ -22,8 +22,11 @@ public interface CatalogBackups {
    */
   CompletableFuture<CatalogPosition> awaitBackup();
 
-  /** Returns whether a restore would have the commands up to {@code commandCount}. */
-  boolean isRestorable(long commandCount);
+  /**
+   * Returns whether the files from which a restore would have the commands up to {@code
+   * commandCount} have been read back intact. Damaged ones are written again.
+   */
+  CompletableFuture<Boolean> verifyBackup(long commandCount);
 
   /** Returns a position for the storage nodes to record, as evidence of what a restore needs. */
   CatalogPosition getAcknowledgedPosition();

@@ -79,6 +79,7 @@ public final class ContinuousBackups implements CatalogBackups {
           backups.updateHolders();
           backups.awaitBackup();
         });
+    term.schedulePeriodic(WrittenFiles.MAX_VALIDITY_MILLIS, () -> backups.verifyBackup(0));
     return backups;
   }
 
@@ -101,8 +102,11 @@ public final class ContinuousBackups implements CatalogBackups {
   }
 
   @Override
-  public boolean isRestorable(long commandCount) {
-    return commandCount <= restorableCount;
+  public CompletableFuture<Boolean> verifyBackup(long commandCount) {
+    CompletableFuture<?> write =
+        commandCount <= restorableCount ? CompletableFuture.completedFuture(null) : awaitBackup();
+    return write.thenCompose(
+        _ -> new BackupVerifier(holders, snapshots).verifyBackup(commandCount));
   }
 
   @Override

@@ -5,7 +5,6 @@ import io.kelvin.coordinator.membership.Permission;
 import io.kelvin.coordinator.replication.ReplicaSets;
 import io.kelvin.coordinator.term.LeaderTerm;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -16,8 +15,8 @@ import java.util.Set;
 import java.util.TreeSet;
 
 /**
- * Decides, from the replicas of their outputs, which of a dataset's unreleased swaps can release
- * their inputs and which must be built again. Valid for one step of the event loop.
+ * Decides, from the replicas of their outputs, which of a dataset's unreleased swaps must be built
+ * again. Valid for one step of the event loop.
  */
 public final class SwapHealth {
   /** The retired {@code sourceBlobIds} have the same readings as the {@code replacedBlobIds}. */
@@ -37,42 +36,6 @@ public final class SwapHealth {
       swap.inputBlobIds().forEach(blobId -> swapsByInput.put(blobId, swap));
       swap.outputBlobIds().forEach(blobId -> swapsByOutput.put(blobId, swap));
     }
-  }
-
-  /** Returns the version before the first swap with an under-replicated current segment. */
-  public long getMaxReleasableVersion() {
-    return swaps.stream()
-        .filter(swap -> hasSegmentBelow(swap, term.getOptions().replicaCount()))
-        .mapToLong(swap -> swap.version() - 1)
-        .findFirst()
-        .orElse(Long.MAX_VALUE);
-  }
-
-  /**
-   * Returns the current segments that have the readings of the first swap's inputs, through any
-   * later rewrites.
-   */
-  public List<Long> listSuccessorsOfFirstSwap() {
-    Set<Long> versions = new TreeSet<>();
-    List<Long> segmentIds = new ArrayList<>();
-    for (UnreleasedSwap swap : swaps) {
-      if (versions.isEmpty() || versions.contains(swap.version())) {
-        versions.add(swap.version());
-        for (long blobId : swap.outputBlobIds()) {
-          UnreleasedSwap rewrite = swapsByInput.get(blobId);
-          if (rewrite == null) {
-            segmentIds.add(blobId);
-          } else {
-            versions.add(rewrite.version());
-          }
-        }
-      }
-    }
-    return segmentIds;
-  }
-
-  public long getFirstVersion() {
-    return swaps.isEmpty() ? Long.MAX_VALUE : swaps.getFirst().version();
   }
 
   /** Returns the first rebuild that replaces a lost segment, and whose sources are all readable. */

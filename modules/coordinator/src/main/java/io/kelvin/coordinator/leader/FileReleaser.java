@@ -1,25 +1,21 @@
 package io.kelvin.coordinator.leader;
 
 import io.kelvin.catalog.Catalog;
-import io.kelvin.coordinator.compaction.SwapHealth;
-import io.kelvin.coordinator.membership.Permission;
-import io.kelvin.coordinator.replication.Replication;
+import io.kelvin.catalog.UnreleasedSwap;
 import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.core.ErrorCode;
-import io.kelvin.protocol.proto.Command;
-import io.kelvin.protocol.proto.ReleaseFiles;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Releases and deletes the files that compactions have retired, once nothing reads them, their
- * segments have all replicas, and a restore of the catalog's backups would have the swap.
+ * Proposes the files that compactions have retired for deletion, one swap at a time, once nothing
+ * reads them.
  */
 final class FileReleaser {
   private static final long INTERVAL_MILLIS = 500;
-  private static final int PARALLEL_SEGMENT_COUNT = 16;
+  private static final long MAX_RETRY_DELAY_MILLIS = 60_000;
 
   private final LeaderServices leader;
   private final LeaderTerm term;
@@ -43,67 +39,41 @@ final class FileReleaser {
     for (String dataset : catalog.findDatasetsWithRetiredFiles()) {
       long layoutVersion = term.getLayoutPins().getOldestVersion(dataset);
       if (catalog.hasFilesRetiredBy(dataset, layoutVersion) && releasingDatasets.add(dataset)) {
-        ReleaseFiles command =
-            ReleaseFiles.newBuilder().setDataset(dataset).setLayoutVersion(layoutVersion).build();
+        long startMillis = term.getMillis();
         term.logFailure(
-            releaseOnceDurable(command).whenComplete((_, _) -> releasingDatasets.remove(dataset)),
+            leader
+                .rollbackCheck()
+                .awaitClearance(ErrorCode.UNAVAILABLE)
+                .thenCompose(_ -> leader.recordVersion(List.of()))
+                .thenCompose(_ -> releaseSwaps(dataset, layoutVersion))
+                .whenComplete((_, _) -> finishAttempt(dataset, layoutVersion, startMillis)),
             "releasing the retired files of dataset " + dataset);
       }
     }
   }
 
-  /** Unlike an acknowledgement, this does not go on without the backup after a timeout. */
-  private CompletableFuture<Void> releaseOnceDurable(ReleaseFiles command) {
-    long commandCount = term.getCatalog().getCommandCount();
-    return leader
-        .rollbackCheck()
-        .awaitClearance(ErrorCode.UNAVAILABLE)
-        .thenCompose(_ -> leader.recordVersion(List.of()))
-        .thenCompose(
-            _ ->
-                leader.backups().isRestorable(commandCount)
-                    ? releaseFiles(command)
-                    : CompletableFuture.completedFuture(null));
-  }
-
-  /** Releases one swap at a time, each directly after the storage nodes have shown its segments. */
-  private CompletableFuture<Void> releaseFiles(ReleaseFiles unpinned) {
-    SwapHealth health =
-        new SwapHealth(term, leader.replication().getReplicaSets(), unpinned.getDataset());
-    long version = health.getFirstVersion();
-    if (version > unpinned.getLayoutVersion() || version > health.getMaxReleasableVersion()) {
+  private CompletableFuture<Void> releaseSwaps(String dataset, long layoutVersion) {
+    List<UnreleasedSwap> swaps = term.getCatalog().listUnreleasedSwaps(dataset);
+    if (swaps.isEmpty() || swaps.getFirst().version() > layoutVersion) {
       return CompletableFuture.completedFuture(null);
     }
-    ReleaseFiles command = unpinned.toBuilder().setLayoutVersion(version).build();
-    return areSegmentsStored(health.listSuccessorsOfFirstSwap())
+    return leader
+        .replication()
+        .getDeletionGuard()
+        .releaseFiles(dataset, swaps.getFirst())
         .thenCompose(
-            areStored ->
-                areStored
-                    ? term.submit(Command.newBuilder().setReleaseFiles(command))
-                        .thenAccept(leader.replication()::deletePurgedFiles)
-                        .thenCompose(_ -> releaseFiles(unpinned))
+            isReleased ->
+                isReleased
+                    ? releaseSwaps(dataset, layoutVersion)
                     : CompletableFuture.completedFuture(null));
   }
 
-  /** The catalog counts the replicas of a node that has failed until its timeout. */
-  private CompletableFuture<Boolean> areSegmentsStored(List<Long> blobIds) {
-    Replication replication = leader.replication();
-    int pageLength = Math.min(blobIds.size(), PARALLEL_SEGMENT_COUNT);
-    return blobIds.subList(0, pageLength).stream()
-        .flatMap(blobId -> term.getCatalog().findTile(blobId).stream())
-        .map(
-            file ->
-                replication
-                    .getSegmentPlacement()
-                    .areCopiesStored(
-                        file, replication.getReplicaSets().getReplicas(file, Permission.READ)))
-        .reduce(
-            CompletableFuture.completedFuture(true),
-            (all, next) -> all.thenCombine(next, Boolean::logicalAnd))
-        .thenCompose(
-            areStored ->
-                areStored && pageLength < blobIds.size()
-                    ? areSegmentsStored(blobIds.subList(pageLength, blobIds.size()))
-                    : CompletableFuture.completedFuture(areStored));
+  /** The next attempt reads the segments again, so a failed one is followed by as long a pause. */
+  private void finishAttempt(String dataset, long layoutVersion, long startMillis) {
+    long delayMillis =
+        term.getCatalog().hasFilesRetiredBy(dataset, layoutVersion)
+            ? Math.min(MAX_RETRY_DELAY_MILLIS, term.getMillis() - startMillis)
+            : 0;
+    term.getLoop().schedule(delayMillis, () -> releasingDatasets.remove(dataset));
   }
 }

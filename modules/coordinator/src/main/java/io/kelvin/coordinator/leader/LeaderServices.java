@@ -62,7 +62,12 @@ public record LeaderServices(
           }
         });
     term.schedulePeriodic(FailureDetector.TICK_MILLIS, admission::scheduleQueue);
-    Replication replication = new Replication(term, membership);
+    RollbackCheck rollbackCheck = new RollbackCheck(term, membership);
+    CatalogBackups backups =
+        backupOptions == null
+            ? new AbsentBackups(term.getCatalog())
+            : ContinuousBackups.start(term, membership, rollbackCheck, backupOptions);
+    Replication replication = new Replication(term, membership, backups::verifyBackup);
     QueryService queries =
         new QueryService(term, membership, admission, replication.getResultCollector());
     replication.getIngest().setRestoreListener(queries.getRecovery()::forgetFailures);
@@ -70,14 +75,12 @@ public record LeaderServices(
         queries.getRecovery()::tryRecomputeSlice, queries.getRecovery()::isRecomputing);
     Calibrator calibrator = new Calibrator();
     term.schedulePeriodic(CALIBRATION_INTERVAL_MILLIS, calibrator::fitRates);
-    RollbackCheck rollbackCheck = new RollbackCheck(term, membership);
+
     return new LeaderServices(
         term,
         new LineageCheck(term),
         rollbackCheck,
-        backupOptions == null
-            ? new AbsentBackups(term.getCatalog())
-            : ContinuousBackups.start(term, membership, rollbackCheck, backupOptions),
+        backups,
         membership,
         admission,
         replication,

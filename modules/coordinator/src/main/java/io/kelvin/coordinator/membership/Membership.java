@@ -255,7 +255,8 @@ public final class Membership implements Admission.ComputeNodes {
   /** Returns a clause for an error message that names the nodes of a role that are not live. */
   public String describeUnavailableNodes(boolean isStorage) {
     List<Node> nodes =
-        getNodes(node -> node.isStorage() == isStorage && !node.permits(Permission.KEEP_REPLICA));
+        getNodes(
+            node -> node.isStorage() == isStorage && !node.permits(Permission.REPLACE_OTHER_COPY));
     if (nodes.isEmpty()) {
       return "no others are registered";
     }
@@ -265,7 +266,7 @@ public final class Membership implements Admission.ComputeNodes {
         .collect(
             Collectors.joining(
                 ", ",
-                "dead, starting, draining or with a disk or certificate fault: ",
+                "dead, starting, draining, in maintenance or with a disk or certificate fault: ",
                 nodes.size() > MAX_NAMED_NODE_COUNT ? ", ... (" + nodes.size() + " in all)" : ""));
   }
 

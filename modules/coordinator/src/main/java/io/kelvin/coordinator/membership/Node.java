@@ -102,7 +102,7 @@ public final class Node {
     return new NodeStatus(
         state,
         record.getIsDraining(),
-        isInMaintenance || pendingMaintenanceCount > 0,
+        isInMaintenance(),
         heartbeat.getHasDiskFault(),
         heartbeat.getHasCertificateFault());
   }
@@ -136,6 +136,10 @@ public final class Node {
 
   public boolean isDraining() {
     return record.getIsDraining();
+  }
+
+  public boolean isInMaintenance() {
+    return isInMaintenance || pendingMaintenanceCount > 0;
   }
 
   public boolean hasPendingDrain() {

@@ -23,10 +23,13 @@ public enum Permission implements Predicate<Node> {
   /** It takes new blobs or queries, if no better node does. */
   SCHEDULE(Condition.MAINTENANCE, Condition.CERTIFICATE_FAULT),
 
-  /** Its tiles count toward a healthy blob's replicas, and it takes segments and backups. */
+  /** Its tiles count toward a healthy blob's replicas, and it takes backups. */
   KEEP_REPLICA(Condition.MAINTENANCE),
 
-  /** Another copy may be deleted, or taken out of service, because this node has one. */
+  /**
+   * Another copy may be deleted, drained or taken out of service because this node has one. Only
+   * such nodes take segments.
+   */
   REPLACE_OTHER_COPY();
 
   private enum Condition {
@@ -52,6 +55,7 @@ public enum Permission implements Predicate<Node> {
     return (status.liveness() == Node.State.LIVE || isUnheard)
         && toleratesIf(isUnheard, Condition.UNHEARD)
         && toleratesIf(status.isDraining(), Condition.DRAINING)
+        && !(this == REPLACE_OTHER_COPY && node.hasPendingDrain())
         && toleratesIf(status.isInMaintenance(), Condition.MAINTENANCE)
         && toleratesIf(status.hasDiskFault(), Condition.DISK_FAULT)
         && toleratesIf(status.hasCertificateFault(), Condition.CERTIFICATE_FAULT);

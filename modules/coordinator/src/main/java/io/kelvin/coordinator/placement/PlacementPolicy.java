@@ -19,10 +19,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PlacementPolicy {
   // Each penalty exceeds the sum of those below it. A copy on a node with a certificate fault is no
-  // replica; lateness and a slow disk cost only time, so failure domains outrank them.
-  private static final int CERTIFICATE_FAULT_PENALTY = 16;
-  private static final int SAME_HOST_PENALTY = 8;
-  private static final int SAME_RACK_PENALTY = 4;
+  // replica; maintenance, lateness and a slow disk cost only time, so failure domains outrank them.
+  private static final int CERTIFICATE_FAULT_PENALTY = 32;
+  private static final int SAME_HOST_PENALTY = 16;
+  private static final int SAME_RACK_PENALTY = 8;
+  private static final int MAINTENANCE_PENALTY = 4;
   private static final int LATE_PENALTY = 2;
   private static final int SLOW_DISK_PENALTY = 1;
 
@@ -170,6 +171,7 @@ public final class PlacementPolicy {
 
   private int getStatePenalty(Node node) {
     return (node.hasCertificateFault() ? CERTIFICATE_FAULT_PENALTY : 0)
+        + (node.isInMaintenance() ? MAINTENANCE_PENALTY : 0)
         + (membership.isLate(node) ? LATE_PENALTY : 0)
         + (node.getHeartbeat().getIsDiskSlow() ? SLOW_DISK_PENALTY : 0);
   }

@@ -21,6 +21,8 @@ public final class ReplicaClassifier {
   private final NodeSet readable;
   private final NodeSet reliable;
   private final NodeSet staying;
+  private final NodeSet draining;
+  private final NodeSet stayingForDrain;
 
   /** The replicas that trimming can remove, and those that it can rely on. */
   private final NodeSet trimmable;
@@ -35,6 +37,8 @@ public final class ReplicaClassifier {
     readable = selectNodes(membership, Permission.CONNECT);
     reliable = selectNodes(membership, Permission.COUNT_REPLICA);
     staying = selectNodes(membership, Permission.KEEP_REPLICA);
+    draining = selectNodes(membership, Node::isDraining);
+    stayingForDrain = selectNodes(membership, Permission.REPLACE_OTHER_COPY);
     trimmable = selectNodes(membership, node -> isTrimmable(membership, node));
     verifiable = selectNodes(membership, node -> isVerifiable(membership, node));
   }
@@ -50,7 +54,7 @@ public final class ReplicaClassifier {
   }
 
   public ReplicaHealth classify(int[] replicas) {
-    int[] stayingReplicas = staying.selectReplicas(replicas);
+    int[] stayingReplicas = selectStayingReplicas(replicas);
     if (stayingReplicas.length < replicaCount) {
       return live.countReplicas(replicas) == 0
           ? ReplicaHealth.UNRECOVERABLE
@@ -75,7 +79,8 @@ public final class ReplicaClassifier {
   }
 
   private List<NodeSet> listNodeSets() {
-    return List.of(live, readable, reliable, staying, trimmable, verifiable);
+    return List.of(
+        live, readable, reliable, staying, draining, stayingForDrain, trimmable, verifiable);
   }
 
   /** Returns a filter for the replica sets of the class {@code health}. */
@@ -109,7 +114,7 @@ public final class ReplicaClassifier {
     BitSet targetDomainIds = targets.getDomainIds(level);
     int targetDomainCount = targetDomainIds.cardinality();
     return replicas -> {
-      int[] stayingReplicas = staying.selectReplicas(replicas);
+      int[] stayingReplicas = selectStayingReplicas(replicas);
       int[] inTargetDomains =
           Arrays.stream(stayingReplicas)
               .filter(number -> targetDomainIds.get(level.getDomainId(number)))
@@ -117,6 +122,12 @@ public final class ReplicaClassifier {
       return level.countDomains(stayingReplicas) < level.getRequiredCount(replicaCount)
           && level.countDomains(inTargetDomains) < targetDomainCount;
     };
+  }
+
+  /** A drain ends with a deletion, so it counts only the replicas that a deletion can rely on. */
+  private int[] selectStayingReplicas(int[] replicas) {
+    return (draining.countReplicas(replicas) > 0 ? stayingForDrain : staying)
+        .selectReplicas(replicas);
   }
 
   /** Returns whether {@link PlacementPolicy#findSurplusReplica} finds one. */

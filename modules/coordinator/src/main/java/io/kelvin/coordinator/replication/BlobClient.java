@@ -176,19 +176,31 @@ final class BlobClient {
         STAT_TIMEOUT_MILLIS);
   }
 
-  /** Deletes blobs that the catalog can never count again. */
-  void deleteBlobs(NodeInfo node, BlobKind kind, Collection<Long> ids) {
-    deleteBlobs(node, kind, ids, "no retained version or pending upload has them", _ -> true);
+  /** Deletes the slice packs of results that the catalog can never count again. */
+  void deleteResults(NodeInfo node, Collection<Long> planHashes) {
+    deleteBlobs(
+        node, BlobKind.BLOB_KIND_RESULT, planHashes, "their results have expired", _ -> true);
   }
 
   /**
-   * Deletes blobs. Whatever this misses, the next inventory finds.
+   * Deletes files of tiles and segments, for {@link DeletionGuard} only. Whatever this misses, the
+   * next inventory finds.
    *
    * @param reason for the node's log
-   * @param isStillDeletable selects the ids of a retry, after a copy or a listing has overtaken the
-   *     deletion and fenced it
+   * @param isDeletable selects the ids of each attempt; a copy or a listing can overtake a deletion
+   *     and fence it
    */
-  void deleteBlobs(
+  void deleteTiles(
+      NodeInfo node, Collection<Long> ids, String reason, Predicate<Long> isDeletable) {
+    deleteBlobs(
+        node,
+        BlobKind.BLOB_KIND_TILE,
+        ids.stream().filter(isDeletable).toList(),
+        reason,
+        isDeletable);
+  }
+
+  private void deleteBlobs(
       NodeInfo node,
       BlobKind kind,
       Collection<Long> ids,

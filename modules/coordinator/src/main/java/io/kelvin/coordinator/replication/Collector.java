@@ -1,22 +1,15 @@
 package io.kelvin.coordinator.replication;
 
 import io.kelvin.catalog.Catalog.Allocation;
-import io.kelvin.coordinator.membership.Node;
 import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.protocol.proto.AdvanceWatermark;
-import io.kelvin.protocol.proto.BlobKind;
 import io.kelvin.protocol.proto.Command;
 import io.kelvin.protocol.proto.CommandResult;
 import io.kelvin.protocol.proto.Expire;
 import io.kelvin.protocol.proto.QueryRecord;
 import io.kelvin.protocol.proto.Retention;
-import io.kelvin.protocol.proto.TileRecord;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -33,23 +26,22 @@ final class Collector {
   private static final int EXACT_PURGE_COUNT = 32_768;
 
   private final LeaderTerm term;
-  private final ReplicaSets replicaSets;
+
   private final BlobIdAllocator blobIds;
-  private final BlobClient blobs;
+  private final DeletionGuard deletionGuard;
   private final ResultCollector results;
   private final Deque<Allocation> allocations = new ArrayDeque<>();
   private CompletableFuture<Void> expiry = CompletableFuture.completedFuture(null);
 
   Collector(
       LeaderTerm term,
-      ReplicaSets replicaSets,
       BlobIdAllocator blobIds,
-      BlobClient blobs,
+      DeletionGuard deletionGuard,
       ResultCollector results) {
     this.term = term;
-    this.replicaSets = replicaSets;
+
     this.blobIds = blobIds;
-    this.blobs = blobs;
+    this.deletionGuard = deletionGuard;
     this.results = results;
     // These let the watermark advance even if no term lasts for the upload timeout.
     allocations.addAll(term.getCatalog().getAllocations());
@@ -102,20 +94,8 @@ final class Collector {
             });
   }
 
-  void deleteExpiredBlobs(CommandResult result) {
-    Map<Node, List<Long>> blobIdsByNode = new LinkedHashMap<>();
-    for (TileRecord tile : result.getPurgedTilesList()) {
-      // Above the watermark a delayed commit could still name the blob; the inventory deletes it
-      // once the watermark has passed. No commit can name a released file.
-      if (tile.getBlobId() < term.getCatalog().getCollectionWatermark()
-          || term.getCatalog().isCollectable(tile.getBlobId())) {
-        for (Node node : replicaSets.getReplicas(tile, Node::isLive)) {
-          blobIdsByNode.computeIfAbsent(node, _ -> new ArrayList<>()).add(tile.getBlobId());
-        }
-      }
-    }
-    blobIdsByNode.forEach(
-        (node, ids) -> blobs.deleteBlobs(node.getInfo(), BlobKind.BLOB_KIND_TILE, ids));
+  private void deleteExpiredBlobs(CommandResult result) {
+    deletionGuard.deletePurgedFiles(result.getPurgedTilesList());
     for (QueryRecord query : result.getExpiredQueriesList()) {
       results.deleteResult(query.getShape().getPlanHash(), query.getSlicesList());
     }

@@ -7,7 +7,6 @@ import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.proto.BlobCopy;
-import io.kelvin.protocol.proto.BlobKind;
 import io.kelvin.protocol.proto.ListBlobsResponse;
 import io.kelvin.protocol.proto.NodeInfo;
 import io.kelvin.protocol.proto.TileRecord;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,6 +48,7 @@ final class Inventory {
   private final BlobClient blobs;
   private final UnrecordedCopies unrecordedCopies;
   private final Runnable changeListener;
+  private final BiConsumer<Node, List<Long>> garbageListener;
   private final Map<Node, Reconciliation> running = new HashMap<>();
   private final Map<Node, Long> lastEndMillis = new HashMap<>();
   private final Map<Node, Long> lastFailureMillis = new HashMap<>();
@@ -60,7 +61,9 @@ final class Inventory {
       Membership membership,
       ReplicaSets replicaSets,
       BlobClient blobs,
-      Runnable changeListener) {
+      Runnable changeListener,
+      BiConsumer<Node, List<Long>> garbageListener) {
+    this.garbageListener = garbageListener;
     this.term = term;
     this.membership = membership;
     this.replicaSets = replicaSets;
@@ -254,7 +257,7 @@ final class Inventory {
       for (long blobId : page.getDamagedIdsList()) {
         (catalog.isCollectable(blobId, node.getNumber()) ? garbageIds : damagedIds).add(blobId);
       }
-      blobs.deleteBlobs(info, BlobKind.BLOB_KIND_TILE, garbageIds);
+      garbageListener.accept(node, garbageIds);
       return unrecordedCopies
           .verifyCopies(node, unrecordedIds, readBudget, this::recordVerdicts)
           .thenRun(() -> pageRequestMillis = term.getMillis());

@@ -90,7 +90,10 @@ final class Relocator implements CopyPass.Handler {
 
   @Override
   public Optional<CopyPass.CopyRequest> createRequest(TileRecord tile, List<Node> candidates) {
-    List<Node> staying = replicaSets.getReplicas(tile, Permission.KEEP_REPLICA);
+    boolean isOnDrainingNode = !replicaSets.getReplicas(tile, Node::isDraining).isEmpty();
+    List<Node> staying =
+        replicaSets.getReplicas(
+            tile, isOnDrainingNode ? Permission.REPLACE_OTHER_COPY : Permission.KEEP_REPLICA);
     if (policy.isFullySpread(staying)) {
       return Optional.empty();
     }
@@ -114,7 +117,7 @@ final class Relocator implements CopyPass.Handler {
 
   private List<Node> selectTargets(List<Node> candidates, long length) {
     return candidates.stream()
-        .filter(node -> !node.hasCertificateFault() && hasRoom(node, length))
+        .filter(node -> node.permits(Permission.REPLACE_OTHER_COPY) && hasRoom(node, length))
         .toList();
   }
 

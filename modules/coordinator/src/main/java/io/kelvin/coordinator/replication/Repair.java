@@ -203,9 +203,11 @@ final class Repair implements CopyPass.Handler {
     return isPresent(node) && !node.isDraining();
   }
 
-  /** Trimming needs the full count of live replicas, so a drain does not wait for a long grace. */
+  /** Trimming cannot rely on a node in a long grace or in maintenance, so a drain does not. */
   private boolean isStayingForDrain(Node node) {
-    return isStaying(node) && (node.isLive() || membership.isBrieflyUnavailable(node));
+    return isStaying(node)
+        && !node.isInMaintenance()
+        && (node.isLive() || membership.isBrieflyUnavailable(node));
   }
 
   @Override
@@ -234,25 +236,28 @@ final class Repair implements CopyPass.Handler {
     if (staying.size() >= replicaCount) {
       return Optional.empty();
     }
+    List<Node> present = replicaSets.getReplicas(tile, this::isPresent);
+    // A copy on a node in maintenance can replace a lost replica, but does not advance a drain.
+    boolean isDrainOnly = isOnDrainingNode && present.size() >= replicaCount;
     List<Node> targets =
         candidates.stream()
-            .filter(node -> Placement.hasSpace(node, tile.getLength()) && !staying.contains(node))
+            .filter(node -> Placement.hasSpace(node, tile.getLength()) && !present.contains(node))
+            .filter(node -> !isDrainOnly || !node.isInMaintenance())
             .filter(node -> !replacesFaultyReplica || !node.hasCertificateFault())
             .toList();
     return Optional.of(
         new CopyPass.CopyRequest(
-            staying, targets.isEmpty() ? listLastResortTargets(tile, staying) : targets));
+            staying, targets.isEmpty() ? listLastResortTargets(tile, present) : targets));
   }
 
   /** Returns the targets of a tile for which no node that takes new blobs has space. */
-  private List<Node> listLastResortTargets(TileRecord tile, List<Node> staying) {
-    List<Node> present = replicaSets.getReplicas(tile, this::isPresent);
+  private List<Node> listLastResortTargets(TileRecord tile, List<Node> present) {
     List<Node> targets = List.of();
     if (present.size() < term.getOptions().replicaCount()) {
       // A lost replica, unlike a drain, is worth the copies of results, which can be recomputed.
       targets =
           placement.getEvictionCandidates(tile.getLength()).stream()
-              .filter(node -> !staying.contains(node))
+              .filter(node -> !present.contains(node))
               .toList();
     }
     if (targets.isEmpty()) {
@@ -260,7 +265,7 @@ final class Repair implements CopyPass.Handler {
       targets =
           placement.getSchedulableNodes().stream()
               .filter(node -> inventory.getDamagedIds(node).contains(tile.getBlobId()))
-              .filter(node -> !staying.contains(node))
+              .filter(node -> !present.contains(node))
               .toList();
     }
     if (targets.isEmpty() && present.size() < MIN_REPLICA_COUNT) {

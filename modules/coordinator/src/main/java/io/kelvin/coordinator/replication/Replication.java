@@ -11,7 +11,6 @@ import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.proto.BlobCopy;
-import io.kelvin.protocol.proto.CommandResult;
 import io.kelvin.protocol.proto.Empty;
 import io.kelvin.protocol.proto.LocateTilesRequest;
 import io.kelvin.protocol.proto.LocateTilesResponse;
@@ -26,6 +25,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
+import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -43,7 +43,7 @@ public final class Replication {
   private static final long CHECKED_SETS_PER_MILLI = 200;
 
   private final LeaderTerm term;
-  private final Collector collector;
+  private final DeletionGuard deletionGuard;
   private final Membership membership;
   private final Placement placement;
   private final ReplicaSets replicaSets;
@@ -65,7 +65,11 @@ public final class Replication {
   private int checkedReturningCount;
   private long nextCheckMillis = Long.MIN_VALUE;
 
-  public Replication(LeaderTerm term, Membership membership) {
+  /** {@code backupVerifier} returns whether a backup with that command count was read back. */
+  public Replication(
+      LeaderTerm term,
+      Membership membership,
+      LongFunction<CompletableFuture<Boolean>> backupVerifier) {
     this.term = term;
     this.membership = membership;
     BlobClient blobs = new BlobClient(term);
@@ -73,12 +77,23 @@ public final class Replication {
     placement = new Placement(term, membership);
     replicaSets = new ReplicaSets(term, membership, placement.getPolicy());
     copier = new TileCopier(term, membership, replicaSets, blobs);
-    inventory = new Inventory(term, membership, replicaSets, blobs, this::checkRepair);
+    inventory =
+        new Inventory(term, membership, replicaSets, blobs, this::checkRepair, this::collectFiles);
+    deletionGuard =
+        new DeletionGuard(
+            term,
+            membership,
+            placement.getPolicy(),
+            replicaSets,
+            copier,
+            inventory,
+            blobs,
+            backupVerifier);
     repair = new Repair(term, membership, placement, replicaSets, copier, inventory);
     blockRepair =
         new BlockRepair(term, membership, placement, replicaSets, copier, inventory, blobs);
     trimmer =
-        new Trimmer(term, membership, placement.getPolicy(), replicaSets, copier, inventory, blobs);
+        new Trimmer(term, membership, placement.getPolicy(), replicaSets, inventory, deletionGuard);
     ReplicaConfirmer confirmer =
         new ReplicaConfirmer(term, replicaSets, placement, blobs, copier, trimmer);
     resultEviction = new ResultEviction(term, membership, replicaSets, blobs);
@@ -86,7 +101,7 @@ public final class Replication {
     ingest =
         new TileIngest(
             term, membership, placement, replicaSets, blobIds, copier, confirmer, resultEviction);
-    segmentPlacement = new SegmentPlacement(term, membership, placement, blobIds, blobs);
+    segmentPlacement = new SegmentPlacement(term, membership, placement, blobIds, deletionGuard);
     relocator = new Relocator(term, membership, placement, replicaSets, copier);
     rebalancer = new Rebalancer(term, membership, placement, replicaSets, copier);
     resultRepair = new ResultRepair(term, membership, placement, blobs, resultEviction);
@@ -98,7 +113,7 @@ public final class Replication {
             blobIds,
             blobs,
             new SegmentAdoption(term, membership, replicaSets, blobs));
-    collector = new Collector(term, replicaSets, blobIds, blobs, resultCollector);
+    Collector collector = new Collector(term, blobIds, deletionGuard, resultCollector);
     term.schedulePeriodic(Collector.INTERVAL_MILLIS, collector::collectGarbage);
     term.schedulePeriodic(CHECK_INTERVAL_MILLIS, this::checkReplicas);
     new LegacyTileClassifier(term, replicaSets).schedulePass();
@@ -115,9 +130,8 @@ public final class Replication {
     resultRepair.requestPass();
   }
 
-  /** Deletes the replicas of {@code result.purged_tiles} on the live nodes. */
-  public void deletePurgedFiles(CommandResult result) {
-    collector.deleteExpiredBlobs(result);
+  public DeletionGuard getDeletionGuard() {
+    return deletionGuard;
   }
 
   public TileIngest getIngest() {
@@ -248,7 +262,7 @@ public final class Replication {
     }
     long waitingCount =
         countTilesWithFewerReplicas(
-            node, term.getOptions().replicaCount(), Permission.KEEP_REPLICA);
+            node, term.getOptions().replicaCount(), Permission.REPLACE_OTHER_COPY);
     if (waitingCount > 0 && !repair.hasWork()) {
       return Optional.of(
           "no other live storage node can take %d of its tiles; add a node or disk space, or wait for a node to return; %s"
@@ -265,6 +279,11 @@ public final class Replication {
     Optional<String> copyFailure = copier.findDrainFailure(node);
     if (waitingCount + misplacedCount > 0 && copyFailure.isPresent()) {
       return copyFailure;
+    }
+    if (deletionGuard.isWaitingForBackup()
+        && term.getCatalog().getReplicaCount(node.getNumber()) > 0) {
+      return Optional.of(
+          "its tiles are deleted once the catalog has a verified backup; free disk space on two other storage nodes");
     }
     return resultRepair.hasUnplaceableSlice(node)
         ? Optional.of(
@@ -393,8 +412,17 @@ public final class Replication {
     return replicas -> Arrays.binarySearch(replicas, node.getNumber()) >= 0;
   }
 
+  private void collectFiles(Node node, List<Long> blobIds) {
+    deletionGuard.collectFiles(node, blobIds);
+  }
+
   private void checkRepair() {
     repair.checkReplicas();
+  }
+
+  /** Trimming cannot complete a move from, to or beside a node in maintenance. */
+  private boolean hasStorageMaintenance() {
+    return membership.getNodes(Node::isStorage).stream().anyMatch(Node::isInMaintenance);
   }
 
   /** Classifies the tiles, and runs the handler of each class, in order of urgency. */
@@ -417,7 +445,7 @@ public final class Replication {
     relocator.checkReplicas(census, repair.isProgressing());
     if (repair.hasWork() || relocator.hasWork()) {
       rebalancer.stopPass();
-    } else if (!isTrimming && returningNodes.isEmpty()) {
+    } else if (!isTrimming && returningNodes.isEmpty() && !hasStorageMaintenance()) {
       rebalancer.checkBalance(census.getClassifier());
     }
   }

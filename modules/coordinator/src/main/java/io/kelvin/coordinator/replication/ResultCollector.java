@@ -66,7 +66,7 @@ public final class ResultCollector {
     for (String nodeId : nodeIds) {
       Node node = membership.findNode(nodeId);
       if (node != null && node.permits(Permission.READ)) {
-        blobs.deleteBlobs(node.getInfo(), BlobKind.BLOB_KIND_RESULT, List.of(planHash));
+        blobs.deleteResults(node.getInfo(), List.of(planHash));
       }
     }
   }
@@ -88,7 +88,7 @@ public final class ResultCollector {
       NodeInfo info = node.getInfo();
       Set<Long> garbageIds = new TreeSet<>(previousIdsByNode.getOrDefault(node, Set.of()));
       garbageIds.removeAll(ownedIds);
-      blobs.deleteBlobs(info, BlobKind.BLOB_KIND_RESULT, garbageIds);
+      blobs.deleteResults(info, garbageIds);
       Set<Long> unownedIds = new HashSet<>();
       unownedIdsByNode.put(node, unownedIds);
       term.logFailure(

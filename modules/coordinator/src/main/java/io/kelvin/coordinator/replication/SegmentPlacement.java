@@ -7,13 +7,10 @@ import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.proto.BlobCopy;
-import io.kelvin.protocol.proto.BlobKind;
 import io.kelvin.protocol.proto.NodeInfo;
-import io.kelvin.protocol.proto.TileRecord;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 
 /** The blob ids, targets and space of the segments that compactions write. */
 public final class SegmentPlacement {
@@ -21,19 +18,19 @@ public final class SegmentPlacement {
   private final Membership membership;
   private final Placement placement;
   private final BlobIdAllocator blobIds;
-  private final BlobClient blobs;
+  private final DeletionGuard deletionGuard;
 
   SegmentPlacement(
       LeaderTerm term,
       Membership membership,
       Placement placement,
       BlobIdAllocator blobIds,
-      BlobClient blobs) {
+      DeletionGuard deletionGuard) {
     this.term = term;
     this.membership = membership;
     this.placement = placement;
     this.blobIds = blobIds;
-    this.blobs = blobs;
+    this.deletionGuard = deletionGuard;
   }
 
   /** Returns a new id. Until it is released, the collection watermark passes no later blob id. */
@@ -61,6 +58,7 @@ public final class SegmentPlacement {
   public long getFreeBytes() {
     long[] freeBytes =
         placement.getSchedulableNodes().stream()
+            .filter(Permission.REPLACE_OTHER_COPY)
             .mapToLong(node -> node.getHeartbeat().getFreeDiskBytes())
             .sorted()
             .toArray();
@@ -83,7 +81,8 @@ public final class SegmentPlacement {
    */
   public List<NodeInfo> chooseTargets(long length, Set<String> avoidedAddresses) {
     int replicaCount = term.getOptions().replicaCount();
-    List<Node> candidates = placement.getCandidates(length);
+    List<Node> candidates =
+        placement.getCandidates(length).stream().filter(Permission.REPLACE_OTHER_COPY).toList();
     List<Node> preferred =
         candidates.stream().filter(node -> !avoidedAddresses.contains(node.getAddress())).toList();
     for (List<Node> nodes : List.of(preferred, candidates)) {
@@ -98,7 +97,7 @@ public final class SegmentPlacement {
             .formatted(replicaCount, length, membership.describeUnavailableNodes(true)));
   }
 
-  /** Returns whether a file with just these copies would need no repair now. */
+  /** Returns whether a file with just these copies could replace others now. */
   public boolean areCopiesHealthy(List<BlobCopy> copies) {
     return isHealthy(
         membership.findNodes(copies).stream()
@@ -106,40 +105,14 @@ public final class SegmentPlacement {
             .toList());
   }
 
-  /**
-   * Returns whether replica_count of the {@code replicas} answer that they have the file. A node
-   * that lacks it reports the loss.
-   */
-  public CompletableFuture<Boolean> areCopiesStored(TileRecord file, List<Node> replicas) {
-    return replicas.stream()
-        .map(
-            node ->
-                blobs
-                    .statCopy(file, node)
-                    .handle(
-                        (header, failure) ->
-                            failure == null && header.getLength() == file.getLength() ? 1 : 0))
-        .reduce(
-            CompletableFuture.completedFuture(0),
-            (sum, next) -> sum.thenCombine(next, Integer::sum))
-        .thenApply(count -> count >= term.getOptions().replicaCount());
-  }
-
-  /** Deletes segments that no swap will ever name. The inventory finds what this misses. */
+  /** Deletes segments that no swap will ever name. */
   public void deleteAbandonedSegments(NodeInfo node, List<Long> segmentIds) {
-    Predicate<Long> isUnrecorded = id -> term.getCatalog().findTile(id).isEmpty();
-    blobs.deleteBlobs(
-        node,
-        BlobKind.BLOB_KIND_TILE,
-        segmentIds.stream().filter(isUnrecorded).toList(),
-        "their compaction was abandoned",
-        isUnrecorded);
+    deletionGuard.deleteAbandonedSegments(node, segmentIds);
   }
 
   private boolean isHealthy(List<Node> nodes) {
     return nodes.stream().distinct().count() >= term.getOptions().replicaCount()
-        && nodes.stream()
-            .allMatch(node -> node.permits(Permission.KEEP_REPLICA) && !node.hasPendingDrain())
+        && nodes.stream().allMatch(Permission.REPLACE_OTHER_COPY)
         && placement.getPolicy().isFullySpread(nodes);
   }
 }
