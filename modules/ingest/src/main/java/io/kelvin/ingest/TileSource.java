@@ -19,6 +19,7 @@ import io.kelvin.ingest.source.Failures;
 import io.kelvin.ingest.source.InputFile;
 import io.kelvin.ingest.source.RepeatedMeridians;
 import io.kelvin.ingest.source.TilePlan;
+import io.kelvin.ingest.source.TripolarFold;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.BufferOverflowException;
@@ -113,10 +114,39 @@ public final class TileSource implements AutoCloseable {
                 "reading needs %d MiB of heap, but %d MiB are available; select fewer --variables or split the file"
                     .formatted(neededBytes >> 20, availableBytes >> 20));
           }
-          TileData data = RepeatedMeridians.removeColumns(plan.read(), warnings);
+          TileData data =
+              TripolarFold.removeCells(
+                  RepeatedMeridians.removeColumns(plan.read(), warnings), warnings);
           file.checkUnchanged();
+          checkCoordinates(data);
           return data;
         });
+  }
+
+  /** Throws if {@code data} has readings, and one of its coordinates is valid in none of them. */
+  private void checkCoordinates(TileData data) {
+    if (data.shape().getReadingCount() == 0) {
+      return;
+    }
+    String problem = null;
+    if (!data.lat().hasValue(lat -> Math.abs(lat) <= 90)) {
+      problem =
+          "position: every latitude (%s) is missing, or outside its valid range or -90 to 90"
+              .formatted(getDescription().latitude());
+    } else if (!data.lon().hasValue(lon -> lon >= -180 && lon <= 360)) {
+      problem =
+          "position: every longitude (%s) is missing, or outside its valid range or -720 to 720"
+              .formatted(getDescription().longitude());
+    } else if (!data.time().hasValue(millis -> !Double.isNaN(millis))) {
+      problem =
+          "time: every value of %s is missing, or outside its valid range or the years 0 to 9999"
+              .formatted(getDescription().time());
+    }
+    if (problem != null) {
+      throw Failures.createInvalid(
+          "no reading has a valid %s; --scale, --valid-range and --time replace wrong declarations"
+              .formatted(problem));
+    }
   }
 
   /** Reads what the file states about {@code data}, the result of {@link #read}. */

@@ -149,7 +149,7 @@ record Binding(ReadingSpace space, SourceVariable variable, int[] axes) {
   }
 
   /** Returns the variable's stride along each axis of the space. */
-  private long[] computeStrides() {
+  long[] computeStrides() {
     long[] strides = new long[space.dimensions().size()];
     long stride = 1;
     for (int index = axes.length - 1; index >= 0; index--) {

@@ -7,15 +7,22 @@ import io.kelvin.ingest.source.Failures;
 import io.kelvin.ingest.source.SourceVariable;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 
-/** The boundary variables of a file's latitude and longitude. */
-record CfBoundaries(Binding lat, Binding lon, Function<SourceVariable, ColumnReader> readers)
+/**
+ * The boundary variables of a file's latitude and longitude.
+ *
+ * @param readers gives the reader of a boundary variable, given that variable and its coordinate
+ */
+record CfBoundaries(
+    Binding lat, Binding lon, BiFunction<SourceVariable, SourceVariable, ColumnReader> readers)
     implements CellBoundaries {
   /** Returns none if the file lacks either variable, as a subset of a product may. */
   static Optional<CellBoundaries> find(
-      VariableCatalog catalog, ReadingSpace space, Function<SourceVariable, ColumnReader> readers) {
+      VariableCatalog catalog,
+      ReadingSpace space,
+      BiFunction<SourceVariable, SourceVariable, ColumnReader> readers) {
     Optional<Binding> lat = catalog.findBounds(space.geolocation().lat()).map(space::bind);
     Optional<Binding> lon = catalog.findBounds(space.geolocation().lon()).map(space::bind);
     return lat.isEmpty() || lon.isEmpty() || space.isEmpty()
@@ -60,16 +67,17 @@ record CfBoundaries(Binding lat, Binding lon, Function<SourceVariable, ColumnRea
 
   @Override
   public List<PackedColumn> readLatitudes() {
-    return readComponents(lat);
+    PackedColumn whole = readers.apply(lat.variable(), lat.space().geolocation().lat()).read();
+    return listComponents(lat, PositionLimits.clampLatitudes(whole, lat.space()));
   }
 
   @Override
   public List<PackedColumn> readLongitudes() {
-    return readComponents(lon);
+    PackedColumn whole = readers.apply(lon.variable(), lon.space().geolocation().lon()).read();
+    return listComponents(lon, PositionLimits.wrapLongitudes(whole, lon.space()));
   }
 
-  private List<PackedColumn> readComponents(Binding binding) {
-    PackedColumn whole = readers.apply(binding.variable()).read();
+  private static List<PackedColumn> listComponents(Binding binding, PackedColumn whole) {
     return IntStream.range(0, (int) binding.getComponentCount())
         .mapToObj(component -> binding.createView(whole, component, whole.name()))
         .toList();

@@ -2,12 +2,14 @@ package io.kelvin.ingest.cf;
 
 import io.kelvin.core.KelvinException;
 import io.kelvin.ingest.IngestOptions;
+import io.kelvin.ingest.source.Attributes;
 import io.kelvin.ingest.source.Container;
 import io.kelvin.ingest.source.FileTime;
 import io.kelvin.ingest.source.Overrides;
 import io.kelvin.ingest.source.SourceVariable;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** The variables of a NetCDF or HDF5 file, with ragged arrays and tie points expanded. */
@@ -103,6 +105,15 @@ final class CfFile {
         .flatMap(attributes -> FileTime.findInAttributes(attributes.get()).stream())
         .findFirst()
         .or(() -> FileTime.findInProductName(fileName));
+  }
+
+  /** Returns the attributes of the group that states the start, or else those of the file. */
+  Attributes findStartAttributes() {
+    return container.groupAttributes().stream()
+        .map(Supplier::get)
+        .filter(attributes -> FileTime.findInAttributes(attributes).isPresent())
+        .findFirst()
+        .orElseGet(catalog::getFileAttributes);
   }
 
   /** Like {@link #findStart}, for a file whose variables state the time. */

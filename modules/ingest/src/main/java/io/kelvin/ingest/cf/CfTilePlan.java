@@ -17,7 +17,6 @@ import io.kelvin.ingest.source.CellBoundaries;
 import io.kelvin.ingest.source.Container;
 import io.kelvin.ingest.source.Dimension;
 import io.kelvin.ingest.source.Failures;
-import io.kelvin.ingest.source.LatitudeAxis;
 import io.kelvin.ingest.source.Overrides;
 import io.kelvin.ingest.source.PlatformAttributes;
 import io.kelvin.ingest.source.SourceVariable;
@@ -42,6 +41,10 @@ public final class CfTilePlan implements TilePlan {
   private final ReadingSpace space;
   private final Shape shape;
   private final TimeRule timeRule;
+
+  /** The degrees in one unit of the stored latitude. */
+  private final double latitudeFactor;
+
   private final List<Selection> selections;
   private final Map<SourceVariable, ColumnReader> readers = new LinkedHashMap<>();
   private final Optional<GeographicDatum> datum;
@@ -85,6 +88,7 @@ public final class CfTilePlan implements TilePlan {
             .select(file.getRequested(), findCoordinates(geolocation, timeRule));
     if (file.getRequested().isEmpty()) {
       UnlocatedMeasurements.check(catalog, space, owners, warnings);
+      checkAnyMeasurement(file, container, skipped);
     }
     List<SourceVariable> inputs = new ArrayList<>(List.of(geolocation.lat(), geolocation.lon()));
     inputs.addAll(timeRule.inputs());
@@ -92,6 +96,7 @@ public final class CfTilePlan implements TilePlan {
       boolean isWholeTime =
           time != null
               && timeRule.inputs().indexOf(input) == 0
+              && !TimeExpression.parse(time).hasRole(Role.OFFSET)
               && (timeRule.inputs().size() == 1 || TimeExpression.parse(time).hasRole(Role.TIME));
       if (time != null && layout.calendar() == null && !time.contains("=")) {
         JulianTimes.checkVariable(input, request);
@@ -100,6 +105,10 @@ public final class CfTilePlan implements TilePlan {
           isWholeTime ? TimeBounds.centerTimes(input, catalog, decoder) : input;
       readers.put(input, ColumnReader.create(decoded, 1, conventions, overrides, true));
     }
+    latitudeFactor = AngleUnits.getDegreesPerUnit(geolocation.lat(), overrides);
+    double longitudeFactor = AngleUnits.getDegreesPerUnit(geolocation.lon(), overrides);
+    readers.put(geolocation.lat(), getReader(geolocation.lat()).multiplyValues(latitudeFactor));
+    readers.put(geolocation.lon(), getReader(geolocation.lon()).multiplyValues(longitudeFactor));
     datum =
         GeographicDatum.find(
             container,
@@ -127,7 +136,15 @@ public final class CfTilePlan implements TilePlan {
         variable -> ColumnReader.create(variable, 1, conventions, overrides, true);
     boundaryFinder =
         () ->
-            CfBoundaries.find(catalog, space, coordinateReaders)
+            CfBoundaries.find(
+                    catalog,
+                    space,
+                    (bounds, coordinate) ->
+                        coordinateReaders
+                            .apply(bounds)
+                            .multiplyValues(
+                                AngleUnits.getDegreesPerUnit(
+                                    bounds.getUnits().isEmpty() ? coordinate : bounds, overrides)))
                 .or(
                     () ->
                         ProjectedGrid.findGrid(catalog, overrides)
@@ -147,6 +164,34 @@ public final class CfTilePlan implements TilePlan {
                   .hashCoordinates(container, catalog, inputs, decoder));
           return hashes;
         };
+  }
+
+  /** Throws if the file has arrays of measurements, and none of them is selected. */
+  private void checkAnyMeasurement(CfFile file, Container container, List<Skipped> skipped) {
+    List<SourceVariable> measurements = file.findMeasurements();
+    Set<String> paths = new HashSet<>();
+    measurements.stream()
+        .filter(variable -> variable.getElementCount() > 1)
+        .forEach(variable -> paths.add(variable.path()));
+    container.unreadable().stream()
+        .filter(object -> object.text() == null && object.attributes().contains("units"))
+        .forEach(object -> paths.add(object.path()));
+    List<String> reasons =
+        skipped.stream()
+            .filter(variable -> paths.contains(variable.path()))
+            .map(variable -> "%s (%s)".formatted(variable.path(), variable.reason()))
+            .toList();
+    if (!space.isEmpty()
+        && !reasons.isEmpty()
+        && selections.stream()
+            .map(Selection::binding)
+            .filter(binding -> binding.hasAnyAxis() || space.dimensions().isEmpty())
+            .noneMatch(binding -> measurements.contains(binding.variable()))) {
+      throw Failures.createInvalid(
+          "every measurement would be skipped with %s: %s; select others with --lat, --time or --variables, or give --variables %s for a tile of only positions"
+              .formatted(
+                  space.geolocation(), Failures.formatList(reasons), space.geolocation().lat()));
+    }
   }
 
   /** Returns the variables that become the tile's coordinates instead of its variables. */
@@ -175,7 +220,10 @@ public final class CfTilePlan implements TilePlan {
                         Instant.ofEpochMilli((long) times.getMax())),
             lats.getCount() == 0
                 ? "no valid latitude"
-                : "at latitudes %s to %s".formatted((float) lats.getMin(), (float) lats.getMax()),
+                : "at latitudes %s to %s"
+                    .formatted(
+                        (float) (lats.getMin() * latitudeFactor),
+                        (float) (lats.getMax() * latitudeFactor)),
             Failures.formatList(
                 selections.stream()
                     .map(selection -> selection.binding().variable().getName())
@@ -209,11 +257,14 @@ public final class CfTilePlan implements TilePlan {
     }
     PackedColumn lat = readView(space.bind(space.geolocation().lat()), 0, "lat", columns);
     PackedColumn lon = readView(space.bind(space.geolocation().lon()), 0, "lon", columns);
+    if (latitudeFactor != 1) {
+      AngleUnits.checkRadians(space.geolocation().lat(), lat);
+    }
     TileData tile =
         new TileData(
             shape,
-            LongitudeAxis.isAxis(space) ? LatitudeAxis.clampToPoles(lat) : lat,
-            LongitudeAxis.isAxis(space) ? LongitudeAxis.wrap(lon) : lon,
+            PositionLimits.clampLatitudes(lat, space),
+            PositionLimits.wrapLongitudes(lon, space),
             timeRule.evaluate(shape, timeInputs),
             variables);
     return datum.map(stated -> stated.shiftPositions(tile)).orElse(tile);

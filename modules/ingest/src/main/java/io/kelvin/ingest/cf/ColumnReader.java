@@ -22,9 +22,20 @@ import java.util.stream.IntStream;
  *
  * @param packings one for the whole variable, or one for each of its components
  * @param isUnsignedImplied whether only the file's valid range makes the values unsigned
+ * @param rangeOrigin decides how the valid range is checked against the values
  */
 record ColumnReader(
-    SourceVariable variable, PackedType type, List<Packing> packings, boolean isUnsignedImplied) {
+    SourceVariable variable,
+    PackedType type,
+    List<Packing> packings,
+    boolean isUnsignedImplied,
+    RangeOrigin rangeOrigin) {
+  enum RangeOrigin {
+    USER,
+    COORDINATE_ATTRIBUTES,
+    MEASUREMENT_ATTRIBUTES
+  }
+
   private static final Set<Long> COMMON_INT16_FILL_VALUES =
       Set.of(-999L, -9999L, -32_767L, -32_768L);
 
@@ -40,7 +51,8 @@ record ColumnReader(
       Overrides overrides,
       boolean isCoordinate) {
     if (variable.storage().isDecoded()) {
-      return new ColumnReader(variable, variable.type(), List.of(Packing.IDENTITY), false);
+      return new ColumnReader(
+          variable, variable.type(), List.of(Packing.IDENTITY), false, RangeOrigin.USER);
     }
     try {
       variable.storage().checkSupported();
@@ -55,13 +67,17 @@ record ColumnReader(
             "it has %d scales or offsets for %d components; give --scale %s=FACTOR:OFFSET"
                 .formatted(packings.size(), componentCount, variable));
       }
+      boolean isRangeStated = overrides.findValidRange(variable.path(), isCoordinate) != null;
       return new ColumnReader(
           variable,
           attributes.getType(),
           packings,
-          attributes.isUnsignedImplied()
-              && packings.size() == 1
-              && overrides.findValidRange(variable.path(), isCoordinate) == null);
+          attributes.isUnsignedImplied() && packings.size() == 1 && !isRangeStated,
+          isRangeStated
+              ? RangeOrigin.USER
+              : isCoordinate
+                  ? RangeOrigin.COORDINATE_ATTRIBUTES
+                  : RangeOrigin.MEASUREMENT_ATTRIBUTES);
     } catch (KelvinException e) {
       throw Failures.addContext(
           "variable " + variable + (isCoordinate ? "" : " (--variables can leave it out)"), e);
@@ -105,13 +121,24 @@ record ColumnReader(
   PackedColumn selectPacking(PackedColumn whole, int component) {
     return packings.size() == 1
         ? whole
-        : new PackedColumn(
-            whole.name(),
-            whole.units(),
-            whole.type(),
-            whole.values(),
-            whole.strides(),
-            packings.get(component));
+        : whole.withPacking(RangeUnits.addTolerance(packings.get(component)));
+  }
+
+  /** Returns the reader whose decoded values are {@code factor} times those of this one. */
+  ColumnReader multiplyValues(double factor) {
+    if (factor == 1) {
+      return this;
+    }
+    Packing packing = packings.getFirst();
+    Number min = packing.unpackedRange().min();
+    Number max = packing.unpackedRange().max();
+    Packing multiplied =
+        packing
+            .withScaling(packing.scale() * factor, packing.offset() * factor, false)
+            .withUnpackedRange(
+                min == null ? null : min.doubleValue() * factor,
+                max == null ? null : max.doubleValue() * factor);
+    return new ColumnReader(variable, type, List.of(multiplied), isUnsignedImplied, rangeOrigin);
   }
 
   String getUnits() {
@@ -127,7 +154,8 @@ record ColumnReader(
     try {
       NumericArray array = NumericArray.allocate(type, variable.getElementCount());
       BitSet unwritten = variable.storage().read(array, variable.getShape());
-      Packing packing = RangeUnits.resolveUnits(packings.getFirst(), array, unwritten);
+      Packing packing =
+          RangeUnits.addTolerance(RangeUnits.resolveUnits(packings.getFirst(), array, unwritten));
       PackedColumn column =
           new PackedColumn(
               variable.getName(), getUnits(), type, array.values(), Strides.PER_TILE, packing);
@@ -135,8 +163,15 @@ record ColumnReader(
       if (!unwritten.isEmpty() && defaultFill.equals(variable.storage().getContainerFillValue())) {
         checkDefaultFillValue(array, unwritten, packing, defaultFill);
       }
-      return UnwrittenElements.markMissing(
-          isUnsignedImplied ? resolveSignedness(column) : column, unwritten);
+      PackedColumn marked =
+          UnwrittenElements.markMissing(
+              isUnsignedImplied ? resolveSignedness(column) : column, unwritten);
+      if (rangeOrigin == RangeOrigin.MEASUREMENT_ATTRIBUTES && packings.size() == 1) {
+        StaleRanges.checkMeasurement(variable, marked);
+      }
+      return rangeOrigin == RangeOrigin.COORDINATE_ATTRIBUTES
+          ? StaleRanges.resolveCoordinate(variable, marked)
+          : marked;
     } catch (KelvinException e) {
       throw Failures.addContext("variable " + variable, e);
     }

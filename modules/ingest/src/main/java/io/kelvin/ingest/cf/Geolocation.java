@@ -5,6 +5,7 @@ import io.kelvin.ingest.source.Dimension;
 import io.kelvin.ingest.source.SourceVariable;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 
 /**
@@ -21,9 +22,14 @@ record Geolocation(SourceVariable lat, SourceVariable lon, boolean isScalar) {
 
   /** Returns whether the names differ only in their words for latitude and longitude. */
   boolean hasMatchingNames() {
-    return VariableCatalog.getLowerCaseName(lat)
+    return areMatchingNames(lat.getName(), lon.getName());
+  }
+
+  static boolean areMatchingNames(String latName, String lonName) {
+    return latName
+        .toLowerCase(Locale.ROOT)
         .replaceAll("lat(itude)?", "*")
-        .equals(VariableCatalog.getLowerCaseName(lon).replaceAll("lon(g(itude)?)?", "*"));
+        .equals(lonName.toLowerCase(Locale.ROOT).replaceAll("lon(g(itude)?)?", "*"));
   }
 
   /** Returns whether the names denote the position of the instrument instead of its readings. */

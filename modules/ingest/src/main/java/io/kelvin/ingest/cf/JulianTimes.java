@@ -7,9 +7,7 @@ import io.kelvin.ingest.layout.LayoutRequest;
 import io.kelvin.ingest.source.Attributes;
 import io.kelvin.ingest.source.SourceVariable;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -28,9 +26,7 @@ public final class JulianTimes {
     if (calendar == null || !isJulian(attributes)) {
       return attributes;
     }
-    Map<String, Object> values = new HashMap<>(attributes.values());
-    values.put("calendar", calendar);
-    return new Attributes(values);
+    return TimeDeclarations.replaceCalendar(attributes, calendar);
   }
 
   static SourceVariable applyCalendar(SourceVariable time, @Nullable String calendar) {
@@ -83,6 +79,6 @@ public final class JulianTimes {
   }
 
   private static boolean isJulian(Attributes attributes) {
-    return attributes.getText("calendar").equalsIgnoreCase(JULIAN);
+    return TimeDeclarations.getCalendar(attributes).equals(JULIAN);
   }
 }

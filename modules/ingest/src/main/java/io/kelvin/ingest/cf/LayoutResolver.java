@@ -87,10 +87,7 @@ public final class LayoutResolver {
       Set<String> replaced = ReplacedDeclarations.listDeclarations(file, options);
       replaced.removeAll(ReplacedDeclarations.listDeclarations(file, flags));
       boolean needsStart =
-          options.time() != null
-              && TimeExpression.parse(options.time())
-                  .operands()
-                  .containsValue(TimeExpression.START);
+          options.time() != null && TimeExpression.parse(options.time()).hasStart();
       return replaced.stream().allMatch(saved::isOverridden)
           && (!needsStart || file.findUsableStart().isPresent());
     } catch (KelvinException _) {
@@ -115,7 +112,9 @@ public final class LayoutResolver {
       throw createRefusal(stated, times);
     }
     Layout complete = times.candidates().getFirst().withDefaults(located);
-    if (stated.options().time() == null && TimeExpression.START.equals(complete.options().time())) {
+    if (stated.options().time() == null
+        && complete.options().time() != null
+        && TimeExpression.parse(complete.options().time()).hasStart()) {
       GdalSeries.checkStart(file.getCatalog().getFileAttributes(), fileName, request);
     }
     return Resolution.create(complete, stated, Layout.NETCDF, readings.listAlternatives(stated))
@@ -222,6 +221,9 @@ public final class LayoutResolver {
                 choice.candidates().getFirst(),
                 isFromProfile,
                 isFromProfile && hasMidnightReference);
+      }
+      if (choice.isSettled() && time == null) {
+        choice = new TimePeriods(file, space).checkDeclared(choice.candidates().getFirst());
       }
       return choice.isSettled() && time == null
           ? checkRecord(choice.candidates().getFirst())

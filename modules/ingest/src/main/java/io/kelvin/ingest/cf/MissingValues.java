@@ -22,6 +22,7 @@ final class MissingValues {
                   "missingdata",
                   "missingdatavalue",
                   "missvalue",
+                  "fmissingvalue",
                   "codemissingvalue",
                   "nodatavals",
                   "badvalue",
@@ -31,9 +32,6 @@ final class MissingValues {
                   "errordn",
                   "undef"))
           .toList();
-
-  /** The distance from an integer, in packed steps, that float32 attributes can cause. */
-  private static final double MAX_ROUNDING_ERROR = 0.01;
 
   private MissingValues() {}
 
@@ -53,11 +51,46 @@ final class MissingValues {
   }
 
   static List<NumericAttribute> findInVariable(Attributes attributes) {
-    return NumericAttribute.findAll(attributes, VARIABLE_NAMES);
+    return NumericAttribute.findAllAnnotated(attributes, VARIABLE_NAMES);
   }
 
   static List<NumericAttribute> findInFile(Attributes attributes) {
-    return NumericAttribute.findAll(attributes, FILE_NAMES);
+    return NumericAttribute.findAllAnnotated(attributes, FILE_NAMES);
+  }
+
+  /**
+   * Returns the {@code flag_values} that are codes among the values of a quantity, as 251 for land
+   * is in a sea-ice fraction: those other than 0 if the variable is scaled, and those outside 0 to
+   * 100 if it is a percentage.
+   */
+  static List<Number> findFlagCodes(
+      Attributes attributes, PackedType storedType, PackedType type, @Nullable Scaling scaling) {
+    NumericAttribute flags = NumericAttribute.find(attributes, "flag_values");
+    if (flags == null || attributes.contains("flag_masks")) {
+      return List.of();
+    }
+    boolean isScaled = scaling != null && scaling.factor() != 1;
+    boolean isPercentage = attributes.getText("units").matches("(?i)%|percent(age)?");
+    return toPackedValues(flags, storedType, type, null).stream()
+        .filter(
+            flag ->
+                isScaled
+                    ? flag.doubleValue() != 0
+                    : isPercentage && (flag.doubleValue() < 0 || flag.doubleValue() > 100))
+        .toList();
+  }
+
+  /** Returns the values of {@code type} that a writer can store for {@code missingValue}. */
+  static Stream<Number> streamRoundings(Number missingValue, PackedType type) {
+    double value = missingValue.doubleValue();
+    if (type == PackedType.FLOAT64 && (float) value != value && (float) value != 0) {
+      // The data may have been widened from float32.
+      return Stream.of(missingValue, (double) (float) value);
+    }
+    // The extreme float32 values are common nodata values, and are often printed with 6 digits.
+    return type == PackedType.FLOAT32 && Math.abs(Math.abs(value) / Float.MAX_VALUE - 1) < 2e-6
+        ? Stream.of(missingValue, Math.copySign(Float.MAX_VALUE, value))
+        : Stream.of(missingValue);
   }
 
   /** Converts an attribute of a variable that is stored as {@code storedType} to {@code type}. */
@@ -83,7 +116,8 @@ final class MissingValues {
           && !IntegerTypes.canRepresent(type, value)) {
         // No packed value equals this one, so it is in unpacked units.
         double packed = scaling.packValue(value);
-        if (Math.abs(packed - Math.rint(packed)) <= MAX_ROUNDING_ERROR) {
+        if (Math.abs((packed - Math.rint(packed)) * scaling.factor())
+            <= scaling.getTolerance(value)) {
           values.add(Math.rint(packed));
         }
       }

@@ -3,6 +3,7 @@ package io.kelvin.ingest.cf;
 import io.kelvin.format.PackedType;
 import io.kelvin.ingest.source.Attributes;
 import io.kelvin.ingest.source.NumericArray;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -14,6 +15,14 @@ import org.jspecify.annotations.Nullable;
 record NumericAttribute(String name, PackedType type, List<Number> numbers) {
   private static final Pattern SEPARATOR = Pattern.compile("[\\s,;(){}\\[\\]]+");
   private static final Pattern INTEGER = Pattern.compile("[+-]?\\d{1,18}");
+
+  /** The dash, dots or word between two limits, as in "0 - 100", "0..100" and "0 to 100". */
+  private static final Pattern RANGE_SEPARATOR =
+      Pattern.compile("(?<=[\\d.])(\\s+-\\s+|-|\\s*(\\.{2,3}|to|:)\\s*)(?=[-+.]?\\d)");
+
+  /** A comment or unit without digits that follows a number, as in "-9999 (no data)". */
+  private static final Pattern ANNOTATION =
+      Pattern.compile("(?<=[\\d.])(\\s*[(=%]|\\s+\\p{L})[^\\d,;]*+(?=$|[,;])");
 
   /** Returns the attribute {@code name}, also if its numbers are written as text. */
   static @Nullable NumericAttribute find(Attributes attributes, String name) {
@@ -33,6 +42,28 @@ record NumericAttribute(String name, PackedType type, List<Number> numbers) {
     return findNames(attributes, normalizedNames).stream()
         .flatMap(name -> Stream.ofNullable(find(attributes, name)))
         .toList();
+  }
+
+  /**
+   * Like {@link #findAll}, for ranges and missing values, whose text may have more than numbers.
+   */
+  static List<NumericAttribute> findAllAnnotated(
+      Attributes attributes, List<String> normalizedNames) {
+    List<NumericAttribute> found = new ArrayList<>();
+    for (String name : findNames(attributes, normalizedNames)) {
+      NumericAttribute attribute = find(attributes, name);
+      if (attribute == null) {
+        String text = attributes.getText(name);
+        if (normalizeName(name).endsWith("range")) {
+          text = RANGE_SEPARATOR.matcher(text).replaceFirst(",");
+        }
+        attribute = parseText(name, ANNOTATION.matcher(text).replaceAll(""));
+      }
+      if (attribute != null) {
+        found.add(attribute);
+      }
+    }
+    return found;
   }
 
   /** Returns the names whose {@link #normalizeName} is in {@code normalizedNames}, in its order. */

@@ -84,9 +84,13 @@ public final class PackingAttributes {
       missingValues.add(
           isStoredValue ? IntegerTypes.reinterpretBits((long) value, type) : Double.valueOf(value));
     }
+    if (!isCoordinate && ranges.isEmpty() && overrides.findValidRange(path, false) == null) {
+      missingValues.addAll(MissingValues.findFlagCodes(attributes, storedType, type, scaling));
+    }
     Packing packing =
         Packing.IDENTITY.withMissingValues(
             missingValues.stream()
+                .flatMap(value -> MissingValues.streamRoundings(value, type))
                 .filter(value -> Double.isFinite(value.doubleValue()))
                 .distinct()
                 .toArray(Number[]::new));

@@ -113,7 +113,9 @@ final class PositionAlternatives {
     Geolocation pair =
         prefer(prefer(unrivalled, this::isListed), Geolocation::hasPlainNames).getFirst();
     positions.checkGridMapping(pair);
-    return Choice.of(pair);
+    return NominalAxes.findAbsentPair(pair, measurements, catalog)
+        .map(problem -> new Choice<>(List.of(pair), problem))
+        .orElseGet(() -> Choice.of(pair));
   }
 
   /** Returns whether the user has requested variables that no declared pair could locate. */
@@ -160,12 +162,37 @@ final class PositionAlternatives {
     if (other.equals(chosen)) {
       return true;
     }
+    if (isRivalOfAxes(other, chosen)) {
+      return false;
+    }
     boolean isChosenLinked = measurements.stream().anyMatch(variable -> isLinked(variable, chosen));
     return measurements.stream()
             .filter(variable -> spans(variable, other))
             .allMatch(variable -> isSettled(variable, chosen, other, isChosenLinked))
         || (other.lat().getGroupPath().equals(chosen.lat().getGroupPath())
             && areEqual(chosen, other));
+  }
+
+  /**
+   * Every grid has coordinate variables, so they are no choice against a declared pair that puts
+   * the cells elsewhere. Only a measurement's {@code coordinates} are.
+   */
+  private boolean isRivalOfAxes(Geolocation other, Geolocation chosen) {
+    return getSpace(chosen).isGrid()
+        && !other.isExempt()
+        && other.lat().dimensions().size() > 1
+        && getSpace(chosen).bind(other.lat()).hasAllAxes()
+        && getSpace(chosen).bind(other.lat()).getExtraDimensions().isEmpty()
+        && positions.isDeclared(other)
+        && !listsCoordinate(other.lat(), chosen.lat())
+        && measurements.stream()
+            .anyMatch(
+                variable ->
+                    chosen.isAxisOf(variable)
+                        && spans(variable, other)
+                        && !chosen.isNearer(variable, other)
+                        && !listsCoordinate(variable, chosen.lat()))
+        && NominalAxes.leavesCells(other, getSpace(chosen), file);
   }
 
   /** Returns whether {@code other}, which spans {@code variable}, is not its position. */

@@ -111,18 +111,16 @@ final class PositionVariables {
             + Failures.formatList(catalog.getAll()));
   }
 
-  /** Throws unless {@code pair} is in degrees north of the equator and east of Greenwich. */
+  /**
+   * Throws unless {@code pair} is in degrees or radians north of the equator and east of Greenwich.
+   */
   private void checkDegrees(Geolocation pair) {
     catalog.findGridMappings().forEach(GridMapping::checkPrimeMeridian);
     if (pair.lat().equals(pair.lon())) {
       throw Failures.createInvalid("--lat and --lon are both " + pair.lat());
     }
     for (SourceVariable coordinate : List.of(pair.lat(), pair.lon())) {
-      if (coordinate.getUnits().matches("(?i)rad(ians?)?|k?m|(kilo)?met(er|re)s?")) {
-        throw Failures.createInvalid(
-            "coordinate %s has units '%s'; expected degrees"
-                .formatted(coordinate, coordinate.getUnits()));
-      }
+      AngleUnits.getDegreesPerUnit(coordinate, file.getOverrides());
       // Writers use such units both for reversed values and for ordinary, negative ones.
       if (coordinate.getUnits().matches("(?i)deg(rees?|s)?+[_ ]?(w(est)?|s(outh)?)")
           && file.getOverrides().findScale(coordinate.path(), true) == null) {

@@ -8,6 +8,7 @@ import io.kelvin.ingest.source.Failures;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -26,25 +27,35 @@ final class RangeAttributes {
   private final boolean hasRangeAttribute;
 
   RangeAttributes(Attributes attributes) {
-    hasRangeAttribute = attributes.contains("valid_range");
+    hasRangeAttribute = !NumericAttribute.findNames(attributes, List.of("validrange")).isEmpty();
     // Any combination of bits is valid, and producers add bits without widening the range.
     if (!attributes.contains("flag_masks")) {
-      for (String name : List.of("valid_range", "valid_min", "Minimum_valid_DN")) {
-        addBound(NumericAttribute.find(attributes, name), true);
-      }
-      for (String name : List.of("valid_range", "valid_max", "Maximum_valid_DN")) {
-        addBound(NumericAttribute.find(attributes, name), false);
-      }
+      addBounds(attributes, List.of("validrange", "validmin", "minimumvaliddn"), true);
+      addBounds(attributes, List.of("validrange", "validmax", "maximumvaliddn"), false);
     }
   }
 
-  private void addBound(@Nullable NumericAttribute attribute, boolean isMinimum) {
-    if (attribute != null) {
+  private void addBounds(Attributes attributes, List<String> normalizedNames, boolean isMinimum) {
+    for (NumericAttribute attribute :
+        NumericAttribute.findAllAnnotated(attributes, normalizedNames)) {
       Number number = isMinimum ? attribute.numbers().getFirst() : attribute.numbers().getLast();
       if (Double.isFinite(number.doubleValue())) {
         (isMinimum ? minimums : maximums).add(new Bound(number, attribute.type()));
       }
     }
+  }
+
+  /** Returns the type of the bounds, if there are some and all are integers. */
+  Optional<PackedType> findIntegerType() {
+    List<PackedType> types =
+        Stream.concat(minimums.stream(), maximums.stream()).map(Bound::type).toList();
+    return types.stream().anyMatch(PackedType::isFloatingPoint)
+        ? Optional.empty()
+        : types.stream().findFirst();
+  }
+
+  boolean isEmpty() {
+    return minimums.isEmpty() && maximums.isEmpty();
   }
 
   /** Returns whether the range needs the unsigned form of {@code type}, as 0 to 255 or 0 to -1. */
@@ -71,9 +82,23 @@ final class RangeAttributes {
     ValidRange packed =
         orderBounds(intersectBounds(isUnpacked.negate(), type), path, type, mayDescend);
     ValidRange unpacked = orderBounds(intersectBounds(isUnpacked, type), path, type, mayDescend);
+    if (type == PackedType.FLOAT64) {
+      packed =
+          new ValidRange(
+              widenFloat32Bound(packed.min(), minimums, -1),
+              widenFloat32Bound(packed.max(), maximums, 1));
+    }
     return packing
         .withPackedRange(packed.min(), packed.max())
         .withUnpackedRange(unpacked.min(), unpacked.max());
+  }
+
+  /** Admits the float64 values that round to a float32 {@code limit}, as 0.7 does. */
+  private static @Nullable Number widenFloat32Bound(
+      @Nullable Number limit, List<Bound> bounds, int sign) {
+    return limit == null || bounds.stream().noneMatch(bound -> bound.type == PackedType.FLOAT32)
+        ? limit
+        : Double.valueOf(limit.doubleValue() + sign * (Math.ulp(limit.floatValue()) / 2.0));
   }
 
   /**

@@ -27,6 +27,9 @@ final class RangeUnits {
     if (!Stream.of(min, max).allMatch(bound -> IntegerTypes.canRepresent(values.type(), bound))) {
       return packing;
     }
+    Scaling scaling = Scaling.fromPacking(packing);
+    double lowest = min - scaling.getTolerance(min);
+    double highest = max + scaling.getTolerance(max);
     double[] missingValues =
         packing.missingValues().stream().mapToDouble(Number::doubleValue).sorted().toArray();
     long valueCount = 0;
@@ -35,7 +38,7 @@ final class RangeUnits {
       double packed = values.getNumber(index).doubleValue();
       if (!unwritten.get(index) && Arrays.binarySearch(missingValues, packed) < 0) {
         double unpacked = packed * packing.scale() + packing.offset();
-        if (unpacked >= min && unpacked <= max) {
+        if (unpacked >= lowest && unpacked <= highest) {
           return packing;
         }
         valueCount++;
@@ -46,5 +49,15 @@ final class RangeUnits {
     return 2 * insideCount > valueCount
         ? packing.withUnpackedRange(null, null).withPackedRange(min, max)
         : packing;
+  }
+
+  /** Returns {@code packing} with an unpacked range that admits the values that pack its limits. */
+  static Packing addTolerance(Packing packing) {
+    Scaling scaling = Scaling.fromPacking(packing);
+    Number min = packing.unpackedRange().min();
+    Number max = packing.unpackedRange().max();
+    return packing.withUnpackedRange(
+        min == null ? null : min.doubleValue() - scaling.getTolerance(min.doubleValue()),
+        max == null ? null : max.doubleValue() + scaling.getTolerance(max.doubleValue()));
   }
 }

@@ -82,14 +82,26 @@ final class TimeBounds {
         isChanged = true;
       }
     }
-    return isChanged
-        ? new SourceVariable(
-            time.path(),
-            PackedType.FLOAT64,
-            time.dimensions(),
-            time.attributes(),
-            new DecodedStorage(times))
-        : time;
+    return isChanged ? replaceValues(time, times) : time;
+  }
+
+  /** Returns the lower bounds of {@code time}, in its units, if {@link #centerTimes} changes it. */
+  static Optional<SourceVariable> findMovedStarts(
+      SourceVariable time, VariableCatalog catalog, Function<SourceVariable, double[]> decoder) {
+    return findBounds(time, catalog)
+        .filter(_ -> centerTimes(time, catalog, decoder).storage() instanceof DecodedStorage)
+        .map(bounds -> readIntervals(time, bounds, decoder.apply(bounds)))
+        .map(intervals -> Arrays.stream(intervals).mapToDouble(Interval::start).toArray())
+        .map(starts -> replaceValues(time, starts));
+  }
+
+  private static SourceVariable replaceValues(SourceVariable time, double[] values) {
+    return new SourceVariable(
+        time.path(),
+        PackedType.FLOAT64,
+        time.dimensions(),
+        time.attributes(),
+        new DecodedStorage(values));
   }
 
   private static List<Dimension> listVaryingDimensions(SourceVariable variable) {

@@ -6,6 +6,7 @@ import io.kelvin.core.KelvinException;
 import io.kelvin.ingest.layout.TimeExpression;
 import io.kelvin.ingest.layout.TimeExpression.Role;
 import io.kelvin.ingest.layout.TimeExpression.Rollover;
+import io.kelvin.ingest.source.Attributes;
 import io.kelvin.ingest.source.Dimension;
 import io.kelvin.ingest.source.Failures;
 import io.kelvin.ingest.source.FileTime;
@@ -69,9 +70,11 @@ record TimeRules(CfFile file, ReadingSpace space, @Nullable String calendar) {
   }
 
   private Optional<FileTime> findInstant(String operand) {
-    return operand.equals(TimeExpression.START)
-        ? Optional.of(getStart())
-        : FileTime.parseFlag(operand);
+    return switch (operand) {
+      case TimeExpression.START -> Optional.of(getStart());
+      case TimeExpression.NOMINAL_START -> Optional.of(getStart().toNominalStart());
+      default -> FileTime.parseFlag(operand);
+    };
   }
 
   private FileTime getStart() {
@@ -266,7 +269,15 @@ record TimeRules(CfFile file, ReadingSpace space, @Nullable String calendar) {
           "--time %s has the dimensions %s, but the coordinates have %s"
               .formatted(time, time.dimensions(), space.dimensions()));
     }
-    return JulianTimes.applyCalendar(time, calendar);
+    // A text states its dates, and their zone.
+    Attributes attributes =
+        TextTimes.isText(time)
+            ? time.attributes()
+            : TimeDeclarations.inheritFromFile(
+                time.attributes(), file.getCatalog().getFileAttributes());
+    return JulianTimes.applyCalendar(
+        new SourceVariable(time.path(), time.type(), time.dimensions(), attributes, time.storage()),
+        calendar);
   }
 
   /** VIIRS and MODIS record several lines in one scan. Any other {@code time} is returned as is. */

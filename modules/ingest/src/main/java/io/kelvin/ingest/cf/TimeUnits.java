@@ -45,9 +45,6 @@ record TimeUnits(
   private static final Pattern TAI58 =
       Pattern.compile("(?<![a-z])TAI[ _-]?58", Pattern.CASE_INSENSITIVE);
 
-  private static final List<String> CALENDARS =
-      List.of("standard", "gregorian", "proleptic_gregorian", "julian", "utc", "tai");
-
   /**
    * The epochs of Unix and GPS time, in UTC, are Gregorian dates. IMERG labels them julian, and a
    * subset may have lost the attributes that its profile matches.
@@ -73,6 +70,7 @@ record TimeUnits(
   /** Parses the units, calendar and time scale of {@code variable}, or throws. */
   static TimeUnits parse(SourceVariable variable) {
     String calendar = getSupportedCalendar(variable);
+    TimeDeclarations.checkZone(variable);
     Matcher match = SINCE.matcher(variable.getUnits());
     if (match.matches()) {
       OptionalDouble millisPerUnit = parseDuration(match.group("unit"));
@@ -183,13 +181,8 @@ record TimeUnits(
   }
 
   private static String getSupportedCalendar(SourceVariable variable) {
-    String calendar = variable.attributes().getText("calendar").toLowerCase(Locale.ROOT);
-    if (!calendar.isEmpty() && !CALENDARS.contains(calendar)) {
-      throw Failures.createInvalid(
-          "time variable %s has the calendar '%s'; expected one of %s"
-              .formatted(variable, calendar, Failures.formatList(CALENDARS)));
-    }
-    return calendar;
+    TimeDeclarations.checkCalendar(variable);
+    return TimeDeclarations.getCalendar(variable.attributes());
   }
 
   private static TimeScale getScale(SourceVariable variable, Instant epoch) {

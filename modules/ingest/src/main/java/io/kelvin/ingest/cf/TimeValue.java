@@ -12,6 +12,11 @@ import java.util.Optional;
 
 /** Converts a value of a CF coordinate that another format has copied into its metadata. */
 public record TimeValue(double value) implements ArrayStorage {
+  /** Returns the attributes of a coordinate with those that it inherits from its {@code file}. */
+  public static Attributes inheritAttributes(Attributes coordinate, Attributes file) {
+    return TimeDeclarations.inheritFromFile(coordinate, file);
+  }
+
   /** Returns the instant, or nothing if the coordinate {@code name} is no time. */
   public Optional<Instant> findInstant(String name, Attributes attributes) {
     SourceVariable variable =

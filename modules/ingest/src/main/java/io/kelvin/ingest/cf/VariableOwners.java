@@ -121,7 +121,14 @@ final class VariableOwners {
           && other.sharesDimension(variable)
           && (listsOnlyOther || !variable.dimensions().containsAll(chosen.getDimensions()));
     } else if (hasOtherDimensions) {
+      // A pair along the axes of a variable, and along its time, is a measurement unless it is
+      // listed.
+      boolean isOnChosenAxes =
+          chosen.isAxisOf(variable)
+              && chosen.isAxisOf(other.lat())
+              && !listsCoordinate(variable, other.lat());
       return !chosen.isNearer(variable, other)
+          && !isOnChosenAxes
           && variable.dimensions().containsAll(other.lat().dimensions());
     } else if (!hasSameShape || chosen.isNearer(variable, other)) {
       return false;

@@ -140,7 +140,12 @@ record BandTimes(GdalMetadata metadata, int bandCount, @Nullable String calendar
         packed.get() * findAttribute(dimension, "scale_factor").orElse(1.0)
             + findAttribute(dimension, "add_offset").orElse(0.0);
     return new TimeValue(value)
-        .findInstant(dimension, JulianTimes.applyCalendar(new Attributes(attributes), calendar))
+        .findInstant(
+            dimension,
+            JulianTimes.applyCalendar(
+                TimeValue.inheritAttributes(
+                    new Attributes(attributes), metadata.getSourceAttributes()),
+                calendar))
         .filter(BandTimes::hasFourDigitYear);
   }
 

@@ -206,11 +206,7 @@ final class GdalMetadata {
         && !type.isFloatingPoint()) {
       return List.of(new BigInteger(nodata).longValue());
     }
-    double value = parseNumber("nodata", nodata);
-    // The extreme float32 values are common nodata values, and are often printed with 6 digits.
-    boolean isExtreme =
-        type == PackedType.FLOAT32 && Math.abs(Math.abs(value) / Float.MAX_VALUE - 1) < 2e-6;
-    return isExtreme ? List.of(value, Math.copySign(Float.MAX_VALUE, value)) : List.of(value);
+    return List.of(parseNumber("nodata", nodata));
   }
 
   String getNodata(int band) {

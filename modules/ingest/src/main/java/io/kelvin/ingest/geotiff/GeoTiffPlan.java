@@ -156,16 +156,19 @@ public final class GeoTiffPlan implements TilePlan {
         layout.options().time() == null ? times.findAmbiguity(time) : Optional.empty();
     if (timeProblem.isPresent()) {
       problems.add(timeProblem.get());
-      Candidate start = GdalSeries.createStartCandidate(time);
+      List<Candidate> starts = GdalSeries.listStartCandidates(time, metadata.getFileAttributes());
       candidates =
           candidates.isEmpty()
-              ? List.of(start)
+              ? starts
               : candidates.stream()
-                  .map(
+                  .flatMap(
                       scaled ->
-                          new Candidate(
-                              scaled.layout().withDefaults(start.layout()),
-                              scaled.effect() + "; " + start.effect()))
+                          starts.stream()
+                              .map(
+                                  start ->
+                                      new Candidate(
+                                          scaled.layout().withDefaults(start.layout()),
+                                          scaled.effect() + "; " + start.effect())))
                   .toList();
     }
     if (!problems.isEmpty()) {
@@ -434,7 +437,9 @@ public final class GeoTiffPlan implements TilePlan {
 
   /** A raster that crosses the antimeridian may run past the longitudes that a tile accepts. */
   private static double wrapLongitude(double longitude) {
-    return longitude < -180 ? longitude + 360 : longitude > 360 ? longitude - 360 : longitude;
+    return (longitude < -180 || longitude > 360) && Math.abs(longitude) <= 720
+        ? longitude - 360 * Math.floor(longitude / 360)
+        : longitude;
   }
 
   private static PackedColumn createCoordinate(String name, double[] degrees, Strides strides) {

@@ -90,9 +90,10 @@ final class RasterTime {
               .map(instant -> new FileTime(instant, "the TIFF DateTime tag"))
               .orElseThrow(
                   () -> createOptionError("needs a DateTime tag with a date; the file has none"));
-      case TimeExpression.START ->
+      case TimeExpression.START, TimeExpression.NOMINAL_START ->
           findStartAttribute()
               .or(() -> FileTime.findInProductName(fileName))
+              .map(start -> text.equals(TimeExpression.START) ? start : start.toNominalStart())
               .orElseThrow(
                   () -> createOptionError("needs a start item or a product name with a date"));
       default ->
@@ -140,7 +141,11 @@ final class RasterTime {
   List<String> listAlternatives(FileTime time) {
     List<String> alternatives = new ArrayList<>();
     if (statedTime != null && FileTime.parseFlag(statedTime).isEmpty()) {
-      findAmbiguity(time).ifPresent(_ -> alternatives.add(TimeExpression.START));
+      findAmbiguity(
+              statedTime.equals(TimeExpression.NOMINAL_START)
+                  ? findStartAttribute().orElse(time)
+                  : time)
+          .ifPresent(_ -> alternatives.add(TimeExpression.START));
       if (bands.stream().anyMatch(bandTimes::hasTimeItem)) {
         alternatives.add("band_time");
       }

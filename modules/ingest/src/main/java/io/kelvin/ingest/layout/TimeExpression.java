@@ -25,6 +25,9 @@ public record TimeExpression(Map<Role, String> operands) {
   /** The start time in the file's attributes or product name. */
   public static final String START = "@start";
 
+  /** That start, or the next midnight if it is at most 12 hours later. */
+  public static final String NOMINAL_START = "@nominal_start";
+
   /** What an operand contributes. The calendar fields are in descending order of their units. */
   public enum Role {
     /** The whole time. An operand without a role has this one. */
@@ -158,6 +161,15 @@ public record TimeExpression(Map<Role, String> operands) {
     return operands.values().stream().anyMatch(operand -> Instants.parse(operand).isPresent());
   }
 
+  /** Returns whether an operand needs the file's start. */
+  public boolean hasStart() {
+    return operands.values().stream().anyMatch(TimeExpression::isStart);
+  }
+
+  private static boolean isStart(String operand) {
+    return operand.equals(START) || operand.equals(NOMINAL_START);
+  }
+
   /** Returns the variables among the operands, without their units. */
   public List<String> listPaths() {
     return listVariableOperands().stream().map(TimeExpression::getPath).toList();
@@ -168,7 +180,7 @@ public record TimeExpression(Map<Role, String> operands) {
     return operands.entrySet().stream()
         .filter(entry -> entry.getKey() != Role.ROLLOVER)
         .map(Map.Entry::getValue)
-        .filter(operand -> !operand.equals(START) && Instants.parse(operand).isEmpty())
+        .filter(operand -> !isStart(operand) && Instants.parse(operand).isEmpty())
         .filter(operand -> !operand.equals(IngestOptions.DATE_TIME_TAG_NAME))
         .toList();
   }

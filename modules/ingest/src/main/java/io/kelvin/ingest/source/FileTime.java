@@ -3,7 +3,9 @@ package io.kelvin.ingest.source;
 import io.kelvin.core.KelvinException;
 import io.kelvin.format.PackedColumn;
 import io.kelvin.format.Strides;
+import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -13,6 +15,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * One time for a whole file.
@@ -78,6 +82,8 @@ public record FileTime(Instant instant, String origin, boolean isStartAttribute)
   /** An entry of the attribute FileHeader, which holds the metadata of a GPM product. */
   private static final Pattern HEADER_ENTRY = Pattern.compile("\\b(\\w+)=([^;=]*);");
 
+  private static final Duration HALF_DAY = Duration.ofHours(12);
+
   public FileTime(Instant instant, String origin) {
     this(instant, origin, false);
   }
@@ -87,13 +93,48 @@ public record FileTime(Instant instant, String origin, boolean isStartAttribute)
     return Instants.parse(text).map(instant -> new FileTime(instant, "--time"));
   }
 
+  /** Returns the next midnight if it is at most 12 hours after this time, and otherwise this. */
+  public FileTime toNominalStart() {
+    Instant midnight = instant.plus(HALF_DAY).truncatedTo(ChronoUnit.DAYS);
+    return midnight.isAfter(instant)
+        ? new FileTime(midnight, "the midnight after " + origin)
+        : this;
+  }
+
+  /**
+   * Returns whether the coverage that has this start lies mostly after the next midnight, as that
+   * of a composite does whose data day follows local time.
+   */
+  public boolean precedesPeriod(Attributes attributes) {
+    Instant midnight = toNominalStart().instant;
+    Map<String, String> texts = collectTexts(attributes);
+    return isStartAttribute
+        && midnight.isAfter(instant)
+        && Stream.of("end", "stop")
+            .map(
+                word ->
+                    listAttributeNames().stream()
+                        .map(name -> texts.getOrDefault(toEndName(name, word), ""))
+                        .collect(Collectors.joining(" ")))
+            .flatMap(text -> Instants.parse(text).stream())
+            .anyMatch(end -> end.isAfter(midnight.plus(HALF_DAY)));
+  }
+
+  private List<String> listAttributeNames() {
+    return List.of(origin.replaceFirst("^attribute ", "").split(" and ", -1));
+  }
+
+  private static String toEndName(String startName, String word) {
+    return startName.replace("beginning", "ending").replace("start", word);
+  }
+
   /** Describes the end attribute that pairs with this start, if it states another time. */
   public Optional<String> describeDifferentEnd(Attributes attributes) {
     Map<String, String> texts = collectTexts(attributes);
-    for (String name : origin.replaceFirst("^attribute ", "").split(" and ", -1)) {
+    for (String name : listAttributeNames()) {
       String start = texts.getOrDefault(name, "");
       for (String word : List.of("end", "stop")) {
-        String endName = name.replace("beginning", "ending").replace("start", word);
+        String endName = toEndName(name, word);
         String end = texts.getOrDefault(endName, "");
         if (!end.isEmpty()
             && !end.equals(start)

@@ -47,7 +47,7 @@ public final class GdalSeries {
             : findStepList(fileAttributes);
     if (evidence.isPresent()) {
       throw request.createRefusal(
-          describeProblem(start, evidence.get()), List.of(createStartCandidate(start)));
+          describeProblem(start, evidence.get()), listStartCandidates(start, fileAttributes));
     }
   }
 
@@ -88,10 +88,20 @@ public final class GdalSeries {
         .formatted(start, evidence);
   }
 
-  public static Candidate createStartCandidate(FileTime start) {
-    return new Candidate(
-        Layout.fromOptions(IngestOptions.DEFAULTS.withTime(TimeExpression.START)),
-        "all readings are at " + start.instant() + ", as in a composite or a first step");
+  /** Returns the times that the attribute {@code start} can give to all readings. */
+  public static List<Candidate> listStartCandidates(FileTime start, Attributes fileAttributes) {
+    Candidate stated =
+        new Candidate(
+            Layout.fromOptions(IngestOptions.DEFAULTS.withTime(TimeExpression.START)),
+            "all readings are at " + start.instant() + ", as in a composite or a first step");
+    return start.precedesPeriod(fileAttributes)
+        ? List.of(
+            new Candidate(
+                Layout.fromOptions(IngestOptions.DEFAULTS.withTime(TimeExpression.NOMINAL_START)),
+                "all readings are at %s, as in a composite of the period from that date"
+                    .formatted(start.toNominalStart().instant())),
+            stated)
+        : List.of(stated);
   }
 
   private static boolean hasSeveralValues(Attributes attributes, String name) {

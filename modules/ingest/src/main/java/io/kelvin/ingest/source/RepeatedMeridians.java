@@ -193,7 +193,7 @@ public final class RepeatedMeridians {
             .map(row -> column.strides().getElementIndex(row / rowCount, row % rowCount, index)));
   }
 
-  private static double[] decodeElements(PackedColumn column, IntStream elementIndices) {
+  static double[] decodeElements(PackedColumn column, IntStream elementIndices) {
     int[] indices = elementIndices.toArray();
     Object values = NumericArray.allocate(column.type(), indices.length).values();
     for (int index = 0; index < indices.length; index++) {
@@ -202,7 +202,7 @@ public final class RepeatedMeridians {
     return createView(column, values, Strides.PER_COLUMN).decodeValues();
   }
 
-  private static TileData transposeTile(TileData tile) {
+  static TileData transposeTile(TileData tile) {
     Shape shape = tile.shape();
     return new TileData(
         new Shape(shape.layerCount(), shape.columnCount(), shape.rowCount()),

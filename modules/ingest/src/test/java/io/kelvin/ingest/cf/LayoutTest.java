@@ -126,10 +126,10 @@ class LayoutTest {
     "lat=2, '', 5.5",
     "lat=1, lon=1, 5.5",
     "'', '', 5.5",
-    "n=1, n=1, 365.5",
-    "n=2, n=2, 365.5"
+    "n=1, n=1, 5.5",
+    "n=2, n=2, 5.5"
   })
-  void wrapsLongitudeOfGridSubsetButNotOfPoints(
+  void wrapsLongitudeOfGridSubsetAndOfPoints(
       String latDimensions, String lonDimensions, double expected) {
     MemoryFile file =
         MemoryFile.createWithStartTime()
@@ -218,7 +218,7 @@ class LayoutTest {
         "/other",
         "m=3",
         "n=2");
-    assertRefused(() -> createSwath("n=2").set("units", "radians").read(), "radians");
+    assertRefused(() -> createSwath("n=2").set("units", "km").read(), "expected degrees");
   }
 
   @Test

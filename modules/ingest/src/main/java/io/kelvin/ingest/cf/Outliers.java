@@ -1,0 +1,72 @@
+package io.kelvin.ingest.cf;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.DoubleSummaryStatistics;
+import java.util.function.IntPredicate;
+import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
+
+/**
+ * The values of a coordinate that are beyond a range. They are either undeclared fill codes, or
+ * coordinates that the range does not describe.
+ *
+ * @param values all values in the order of storage, with NaN where missing
+ * @param indices those of the outliers
+ */
+record Outliers(double[] values, BitSet indices, boolean isLongitude) {
+  /** A step is a jump if it exceeds the median step by this factor. */
+  private static final double MAX_STEP_FACTOR = 5;
+
+  /** A full circle, with the rounding of a repeated meridian. */
+  private static final double MAX_LONGITUDE_SPAN = 360.01;
+
+  static Outliers find(double[] values, IntPredicate isOutlier, boolean isLongitude) {
+    BitSet indices = new BitSet();
+    IntStream.range(0, values.length)
+        .filter(index -> !Double.isNaN(values[index]) && isOutlier.test(index))
+        .forEach(indices::set);
+    return new Outliers(values, indices, isLongitude);
+  }
+
+  /** Returns whether they continue the other values, or differ as those of one convention do. */
+  boolean areCoordinates() {
+    DoubleSummaryStatistics all = streamValid().summaryStatistics();
+    return (hasSeveralValues()
+            && (!isLongitude || all.getMax() - all.getMin() <= MAX_LONGITUDE_SPAN))
+        || (!indices.isEmpty() && areContinuous());
+  }
+
+  boolean hasSeveralValues() {
+    return indices.stream().anyMatch(index -> values[index] != values[indices.nextSetBit(0)]);
+  }
+
+  DoubleStream streamValid() {
+    return Arrays.stream(values).filter(value -> !Double.isNaN(value));
+  }
+
+  /** Returns false if over half of the steps between an outlier and another value are jumps. */
+  private boolean areContinuous() {
+    DoubleStream.Builder innerSteps = DoubleStream.builder();
+    DoubleStream.Builder boundarySteps = DoubleStream.builder();
+    boolean hasInnerStep = false;
+    for (int index = 0, previous = -1; index < values.length; index++) {
+      if (!Double.isNaN(values[index])) {
+        if (previous >= 0) {
+          double difference = values[index] - values[previous];
+          double step = Math.abs(isLongitude ? Math.IEEEremainder(difference, 360) : difference);
+          if (indices.get(index) != indices.get(previous)) {
+            boundarySteps.add(step);
+          } else if (!indices.get(index) || step > 0) {
+            hasInnerStep = true;
+            innerSteps.add(step);
+          }
+        }
+        previous = index;
+      }
+    }
+    double[] steps = innerSteps.build().filter(step -> step > 0).sorted().toArray();
+    double maxStep = steps.length == 0 ? 0 : MAX_STEP_FACTOR * steps[steps.length / 2];
+    return !hasInnerStep || boundarySteps.build().map(step -> step > maxStep ? 1 : -1).sum() <= 0;
+  }
+}

@@ -1,0 +1,121 @@
+package io.kelvin.ingest.cf;
+
+import io.kelvin.format.PackedColumn;
+import io.kelvin.format.PackedType;
+import io.kelvin.format.Packing;
+import io.kelvin.ingest.source.LatitudeAxis;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.function.DoublePredicate;
+import java.util.stream.Stream;
+
+/**
+ * Brings stored positions within the limits of a tile: latitudes from -90 to 90, and longitudes
+ * from -180 to 360. Values that are no positions stay outside, and are never selected.
+ */
+final class PositionLimits {
+  /** A larger magnitude, such as -999, is a fill code unless adjacent longitudes lead to it. */
+  static final double MAX_LONGITUDE = 720;
+
+  /** The largest step by which an unwrapped track continues beyond {@link #MAX_LONGITUDE}. */
+  private static final double MAX_UNWRAPPED_STEP_DEGREES = 90;
+
+  private PositionLimits() {}
+
+  /** Returns {@code lat} itself unless a rounding error puts one of its values beyond a pole. */
+  static PackedColumn clampLatitudes(PackedColumn lat, ReadingSpace space) {
+    Scaling scaling = Scaling.fromPacking(lat.packing());
+    double tolerance =
+        isGridAxis(space) || lat.type().isFloatingPoint()
+            ? LatitudeAxis.POLE_TOLERANCE_DEGREES
+            : Math.max(scaling.getTolerance(90), scaling.getTolerance(-90));
+    DoublePredicate needsClamping =
+        value -> Math.abs(value) > 90 && Math.abs(value) <= 90 + tolerance;
+    if (!lat.hasValue(needsClamping)) {
+      return lat;
+    }
+    double[] values = lat.decodeValues();
+    Arrays.setAll(
+        values,
+        index ->
+            needsClamping.test(values[index]) ? Math.copySign(90, values[index]) : values[index]);
+    return replaceValues(lat, values);
+  }
+
+  /** Shifts the longitudes beyond the limits by multiples of 360 degrees, but not fill codes. */
+  static PackedColumn wrapLongitudes(PackedColumn lon, ReadingSpace space) {
+    if (!lon.hasValue(PositionLimits::needsWrapping)) {
+      return lon;
+    }
+    double[] values = lon.decodeValues();
+    Scaling scaling = Scaling.fromPacking(lon.packing());
+    boolean isScaled = scaling.factor() != 1 || scaling.offset() != 0;
+    double westTolerance = isScaled ? scaling.getTolerance(-180) : 0;
+    double eastTolerance = isScaled ? scaling.getTolerance(360) : 0;
+    boolean isClamped = false;
+    for (int index = 0; index < values.length; index++) {
+      double value = values[index];
+      if (needsWrapping(value) && value >= -180 - westTolerance && value <= 360 + eastTolerance) {
+        values[index] = Math.clamp(value, -180, 360);
+        isClamped = true;
+      }
+    }
+    double[] plausible =
+        Arrays.stream(values)
+            .map(value -> Math.abs(value) <= MAX_LONGITUDE ? value : Double.NaN)
+            .toArray();
+    Outliers outliers = Outliers.find(plausible, index -> needsWrapping(values[index]), true);
+    if (!isGridAxis(space) && !hasClosedRange(lon.packing()) && !outliers.areCoordinates()) {
+      return isClamped ? replaceValues(lon, values) : lon;
+    }
+    BitSet indices = outliers.indices();
+    for (int index = 1; index < values.length; index++) {
+      addIfContinued(values, index - 1, index, indices);
+    }
+    for (int index = values.length - 1; index > 0; index--) {
+      addIfContinued(values, index, index - 1, indices);
+    }
+    indices.stream().forEach(index -> values[index] -= 360 * Math.floor(values[index] / 360));
+    return replaceValues(lon, values);
+  }
+
+  private static void addIfContinued(double[] values, int neighbor, int index, BitSet indices) {
+    if (indices.get(neighbor)
+        && Math.abs(values[index]) > MAX_LONGITUDE
+        && Math.abs(values[index] - values[neighbor]) <= MAX_UNWRAPPED_STEP_DEGREES) {
+      indices.set(index);
+    }
+  }
+
+  /** Such a range declares that the values within it are longitudes. */
+  private static boolean hasClosedRange(Packing packing) {
+    return Stream.of(packing.packedRange(), packing.unpackedRange())
+        .anyMatch(range -> range.min() != null && range.max() != null);
+  }
+
+  /**
+   * Returns whether {@code space} is a grid, or one row, column or cell of a grid. The latitude and
+   * longitude of a list with one point share their dimension.
+   */
+  private static boolean isGridAxis(ReadingSpace space) {
+    Geolocation pair = space.geolocation();
+    return space.isGrid()
+        || ((pair.lat().getElementCount() == 1 || pair.lon().getElementCount() == 1)
+            && Collections.disjoint(pair.lat().dimensions(), pair.lon().dimensions()));
+  }
+
+  private static boolean needsWrapping(double lon) {
+    return (lon < -180 || lon > 360) && Math.abs(lon) <= MAX_LONGITUDE;
+  }
+
+  private static PackedColumn replaceValues(PackedColumn column, double[] degrees) {
+    return new PackedColumn(
+        column.name(),
+        column.units(),
+        PackedType.FLOAT64,
+        degrees,
+        column.strides(),
+        Packing.IDENTITY);
+  }
+}

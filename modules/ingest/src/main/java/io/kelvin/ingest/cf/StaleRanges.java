@@ -1,0 +1,195 @@
+package io.kelvin.ingest.cf;
+
+import io.kelvin.core.KelvinException;
+import io.kelvin.core.ShellWords;
+import io.kelvin.format.PackedColumn;
+import io.kelvin.format.PackedType;
+import io.kelvin.format.Packing;
+import io.kelvin.ingest.source.Failures;
+import io.kelvin.ingest.source.LatitudeAxis;
+import io.kelvin.ingest.source.NumericArray;
+import io.kelvin.ingest.source.SourceVariable;
+import java.util.Arrays;
+import java.util.DoubleSummaryStatistics;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Detects a valid range that no longer describes its variable. xarray and NCO keep the attributes
+ * when they convert longitudes, concatenate files or unpack values.
+ */
+final class StaleRanges {
+  /** More distinct values are no list of codes. */
+  private static final int MAX_CODE_COUNT = 16;
+
+  private static final Pattern NINES = Pattern.compile("-?9{2,}(\\.(0|9+))?");
+
+  private StaleRanges() {}
+
+  /**
+   * Returns {@code column} without its range if that removes well-formed values of the coordinate
+   * {@code variable}. Throws if either the range or those values can be wrong.
+   */
+  static PackedColumn resolveCoordinate(SourceVariable variable, PackedColumn column) {
+    boolean isLongitude = PositionVariables.isLongitude(variable);
+    boolean isPosition = isLongitude || PositionVariables.isLatitude(variable);
+    boolean isAxis = ProjectedGrid.isCoordinateVariable(variable);
+    if (!hasRange(column)
+        || !(isPosition || isAxis || TimeUnits.isAbsolute(variable))
+        || !column.hasValueOutsideRange()) {
+      return column;
+    }
+    PackedColumn unbounded = removeRange(column);
+    double[] kept = column.decodeValues();
+    double[] values = unbounded.decodeValues();
+    if (isPosition) {
+      double limit = isLongitude ? PositionLimits.MAX_LONGITUDE : 90;
+      Arrays.setAll(
+          values,
+          index ->
+              Math.abs(LatitudeAxis.clampToPole(values[index])) <= limit
+                  ? values[index]
+                  : Double.NaN);
+    }
+    Outliers removed = Outliers.find(values, index -> Double.isNaN(kept[index]), isLongitude);
+    if (removed.indices().isEmpty()) {
+      return column;
+    }
+    boolean isSingleCode =
+        !removed.hasSeveralValues() && isCommonCode(column, removed.indices().nextSetBit(0));
+    boolean isMonotonic = isMonotonic(removed.streamValid().toArray());
+    long validCount = removed.streamValid().count();
+    boolean hasKeptValue = validCount > removed.indices().cardinality();
+    if ((isAxis && isMonotonic && !isSingleCode)
+        || ((isPosition || isMonotonic)
+            && (hasKeptValue || !isSingleCode)
+            && removed.areCoordinates())) {
+      return unbounded;
+    } else if (!isPosition
+        && removed.hasSeveralValues()
+        && (isAxis || 2L * removed.indices().cardinality() >= validCount)) {
+      throw createRefusal(variable, column, removed, "can be that of one of several joined files");
+    }
+    return column;
+  }
+
+  /**
+   * Throws if the range of {@code column} contradicts the type or all values of {@code variable}.
+   */
+  static void checkMeasurement(SourceVariable variable, PackedColumn column) {
+    if (!hasRange(column)) {
+      return;
+    }
+    PackedType integerType =
+        variable.type().isFloatingPoint() && column.packing().scale() == 1
+            ? new RangeAttributes(variable.attributes()).findIntegerType().orElse(null)
+            : null;
+    if ((integerType == null && column.hasValue(value -> !Double.isNaN(value)))
+        || !column.hasValueOutsideRange()) {
+      return;
+    }
+    double[] kept = column.decodeValues();
+    double[] values = removeRange(column).decodeValues();
+    Set<Double> codes = new HashSet<>();
+    Set<Double> distinctValues = new HashSet<>();
+    for (int index = 0; index < values.length && distinctValues.size() <= MAX_CODE_COUNT; index++) {
+      if (Double.isNaN(kept[index])
+          && !Double.isNaN(values[index])
+          && !codes.contains(values[index])
+          && !distinctValues.contains(values[index])) {
+        (isCommonCode(column, index) ? codes : distinctValues).add(values[index]);
+      }
+    }
+    Outliers removed =
+        Outliers.find(
+            values, index -> Double.isNaN(kept[index]) && !codes.contains(values[index]), false);
+    long keptCount = Arrays.stream(kept).filter(value -> !Double.isNaN(value)).count();
+    long fractionCount =
+        variable.type().isFloatingPoint()
+            ? distinctValues.stream().filter(value -> value != Math.rint(value)).count()
+            : 0;
+    boolean areMeasured = distinctValues.size() > MAX_CODE_COUNT || fractionCount > 0;
+    if (integerType != null && !distinctValues.isEmpty()) {
+      // Python stores a literal range as int64, which is no type of packed values.
+      boolean isPackedType = integerType.getByteCount() < Long.BYTES;
+      if (keptCount == 0
+          || (areMeasured && (isPackedType || removed.indices().cardinality() > keptCount))) {
+        throw createRefusal(
+            variable,
+            column,
+            removed,
+            "has an integer type, like one that was left after the floating-point values were unpacked");
+      }
+    } else if (keptCount == 0 && areMeasured && distinctValues.size() > 1) {
+      throw createRefusal(variable, column, removed, "can be left from before a conversion");
+    }
+  }
+
+  private static boolean hasRange(PackedColumn column) {
+    return !column.packing().packedRange().equals(Packing.ValidRange.UNBOUNDED)
+        || !column.packing().unpackedRange().equals(Packing.ValidRange.UNBOUNDED);
+  }
+
+  private static PackedColumn removeRange(PackedColumn column) {
+    return column.withPacking(
+        column.packing().withPackedRange(null, null).withUnpackedRange(null, null));
+  }
+
+  /** Returns whether the packed element has only nines, or is at the limit of its type. */
+  private static boolean isCommonCode(PackedColumn column, int index) {
+    double packed = new NumericArray(column.type(), column.values()).getNumber(index).doubleValue();
+    return NINES.matcher(Float.toString((float) packed)).matches()
+        || Math.abs(packed)
+            >= (column.type().isFloatingPoint() ? 1e19 : IntegerTypes.getMaxValue(column.type()));
+  }
+
+  private static boolean isMonotonic(double[] values) {
+    double direction = values[values.length - 1] - values[0];
+    return IntStream.range(1, values.length)
+        .allMatch(
+            index ->
+                values[index] == values[index - 1]
+                    || (values[index] - values[index - 1]) * direction > 0);
+  }
+
+  private static KelvinException createRefusal(
+      SourceVariable variable, PackedColumn column, Outliers removed, String reason) {
+    DoubleSummaryStatistics values =
+        removed.indices().stream()
+            .mapToDouble(index -> removed.values()[index])
+            .summaryStatistics();
+    return Failures.createInvalid(
+        "its valid range removes %d of %d values, from %s to %s, and %s; give %s to keep them, or %s to remove them"
+            .formatted(
+                values.getCount(),
+                removed.streamValid().count(),
+                values.getMin(),
+                values.getMax(),
+                reason,
+                ShellWords.join(List.of("--valid-range", variable + "=none")),
+                ShellWords.join(
+                    List.of(
+                        "--valid-range", variable + "=" + formatPackedRange(column.packing())))));
+  }
+
+  private static String formatPackedRange(Packing packing) {
+    Scaling scaling = Scaling.fromPacking(packing);
+    double first = scaling.packValue(getLimit(packing.unpackedRange().min(), -1));
+    double second = scaling.packValue(getLimit(packing.unpackedRange().max(), 1));
+    return DoubleStream.of(
+            Math.max(Math.min(first, second), getLimit(packing.packedRange().min(), -1)),
+            Math.min(Math.max(first, second), getLimit(packing.packedRange().max(), 1)))
+        .mapToObj(limit -> Double.isFinite(limit) ? Double.toString(limit) : "")
+        .collect(Collectors.joining(":"));
+  }
+
+  private static double getLimit(@Nullable Number limit, int sign) {
+    return limit == null ? sign * Double.POSITIVE_INFINITY : limit.doubleValue();
+  }
+}

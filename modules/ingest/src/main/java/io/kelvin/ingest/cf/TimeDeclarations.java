@@ -1,0 +1,103 @@
+package io.kelvin.ingest.cf;
+
+import io.kelvin.core.ShellWords;
+import io.kelvin.ingest.source.Attributes;
+import io.kelvin.ingest.source.Failures;
+import io.kelvin.ingest.source.NumericArray;
+import io.kelvin.ingest.source.SourceVariable;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.regex.Pattern;
+
+/** The calendar and the time zone that attributes other than {@code units} declare for a time. */
+final class TimeDeclarations {
+  private static final List<String> CALENDARS =
+      List.of("standard", "gregorian", "proleptic_gregorian", "julian", "utc", "tai");
+
+  /** FMS writes {@code calendar_type}. Case and punctuation do not matter. */
+  private static final List<String> CALENDAR_NAMES =
+      List.of("calendar", "calendartype", "timecalendar");
+
+  private static final List<String> ZONE_NAMES = List.of("timezone", "utcoffset");
+
+  private static final Pattern UTC =
+      Pattern.compile(
+          "(?i)(etc/)?(utc?|gmt|z|zulu|(coordinated )?universal time( coordinated)?|greenwich( mean time)?|n/?a|none)?"
+              + "[\\s(]*(utc|gmt)?\\s*([-+]?[0:.]+\\s*(h|hours?)?)?\\)?");
+
+  /** An epoch that ends with its zone. */
+  private static final Pattern ZONED_UNITS =
+      Pattern.compile(
+          "(?i).*(\\d\\s*\\(?(Z|UTC?|GMT)\\b.*|:\\d+(\\.\\d*)?(\\s*[-+]|\\s+)\\d\\d?(:?\\d\\d)?)");
+
+  private TimeDeclarations() {}
+
+  /** Returns {@code time} with the calendar and the zone of its file, unless it has its own. */
+  static Attributes inheritFromFile(Attributes time, Attributes file) {
+    Map<String, Object> values = new HashMap<>(time.values());
+    for (List<String> names : List.of(CALENDAR_NAMES, ZONE_NAMES)) {
+      if (NumericAttribute.findNames(time, names).isEmpty()) {
+        NumericAttribute.findNames(file, names)
+            .forEach(name -> values.put(name, file.values().get(name)));
+      }
+    }
+    return new Attributes(values);
+  }
+
+  /** Returns the calendar in lower case, or an empty string. */
+  static String getCalendar(Attributes attributes) {
+    return attributes
+        .getText(NumericAttribute.findNames(attributes, CALENDAR_NAMES).toArray(String[]::new))
+        .toLowerCase(Locale.ROOT);
+  }
+
+  /** Returns {@code attributes} with {@code calendar} as their only calendar. */
+  static Attributes replaceCalendar(Attributes attributes, String calendar) {
+    Map<String, Object> values = new HashMap<>(attributes.values());
+    NumericAttribute.findNames(attributes, CALENDAR_NAMES).forEach(values::remove);
+    values.put("calendar", calendar);
+    return new Attributes(values);
+  }
+
+  /** Throws if an attribute of {@code time} declares a calendar other than a real-world one. */
+  static void checkCalendar(SourceVariable time) {
+    Attributes attributes = time.attributes();
+    for (String name : NumericAttribute.findNames(attributes, CALENDAR_NAMES)) {
+      String calendar = attributes.getText(name).toLowerCase(Locale.ROOT);
+      if (!calendar.isEmpty() && !CALENDARS.contains(calendar)) {
+        throw Failures.createInvalid(
+            "time variable %s has the %s '%s'; expected one of %s"
+                .formatted(time, name, calendar, Failures.formatList(CALENDARS)));
+      }
+    }
+    if (attributes.contains("month_lengths") && !attributes.contains("calendar")) {
+      throw Failures.createInvalid(
+          "time variable %s defines its calendar by month_lengths; expected one of %s"
+              .formatted(time, Failures.formatList(CALENDARS)));
+    }
+  }
+
+  /**
+   * Throws if {@code time} declares a zone that its units lack. Writers also use such an attribute
+   * for the zone of a site whose times are in UTC.
+   */
+  static void checkZone(SourceVariable time) {
+    for (String name : NumericAttribute.findNames(time.attributes(), ZONE_NAMES)) {
+      NumericArray numbers = time.attributes().getNumbers(name);
+      String zone =
+          numbers == null ? time.attributes().getText(name) : numbers.getNumber(0).toString();
+      if (!UTC.matcher(zone).matches() && !ZONED_UNITS.matcher(time.getUnits()).matches()) {
+        throw Failures.createInvalid(
+            "time variable %s has the %s '%.80s', but its units '%s' state no zone; give %s if its times are in UTC, or append the zone's offset to the epoch's time of day, as in '00:00:00 +10:00'"
+                .formatted(
+                    time,
+                    name,
+                    zone,
+                    time.getUnits(),
+                    ShellWords.join(List.of("--time", time + "=" + time.getUnits()))));
+      }
+    }
+  }
+}

@@ -1,0 +1,187 @@
+package io.kelvin.ingest.source;
+
+import io.kelvin.core.FootprintColumns;
+import io.kelvin.format.PackedColumn;
+import io.kelvin.format.Shape;
+import io.kelvin.format.TileData;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Removes the cells that the north fold of a tripolar grid repeats. The last rows of such a grid
+ * mirror the rows before them, and the row on the fold can mirror itself.
+ */
+public final class TripolarFold {
+  /** The fold is among these last rows, for every pivot and staggering of NEMO's grids. */
+  private static final int MAX_ROW_COUNT = 4;
+
+  /** The indices of a column and its mirror image sum to at most this, modulo the column count. */
+  private static final int MAX_PIVOT = 4;
+
+  private static final int MIN_COLUMN_COUNT = 6;
+
+  /** Exceeds the rounding of a longitude to float32. */
+  private static final double TOLERANCE_DEGREES = 5e-5;
+
+  private final TileData tile;
+  private final int columnCount;
+
+  /** Whether the fold is at the first row instead of the last. */
+  private final boolean isFlipped;
+
+  /** By the distance from that edge, the positions of the first layer. */
+  private final double[][] lats;
+
+  private final double[][] lons;
+
+  private TripolarFold(TileData tile, boolean isFlipped) {
+    this.tile = tile;
+    this.isFlipped = isFlipped;
+    columnCount = tile.shape().columnCount();
+    lats = new double[Math.min(MAX_ROW_COUNT, tile.shape().rowCount())][];
+    lons = new double[lats.length][];
+    Arrays.setAll(lats, depth -> decodeRow(tile.lat(), 0, depth));
+    Arrays.setAll(lons, depth -> decodeRow(tile.lon(), 0, depth));
+  }
+
+  /**
+   * Returns {@code tile} without a position in the cells that have the positions, times and values
+   * of their mirror images. A value may change its sign, as a vector's components do.
+   */
+  public static TileData removeCells(TileData tile, Consumer<String> warnings) {
+    Shape shape = tile.shape();
+    if (shape.getReadingCount() == 0 || !variesByCell(tile.lat()) || !variesByCell(tile.lon())) {
+      return tile;
+    }
+    BitSet elements = new BitSet();
+    // A grid has one fold. Its short side can seem to be another, which has the same cells.
+    Stream.of(tile, RepeatedMeridians.transposeTile(tile))
+        .filter(view -> view.shape().columnCount() >= MIN_COLUMN_COUNT)
+        .flatMap(view -> Stream.of(new TripolarFold(view, false), new TripolarFold(view, true)))
+        .flatMap(TripolarFold::streamMirrors)
+        .max(Comparator.comparingInt(Mirror::matchCount))
+        .ifPresent(mirror -> mirror.edge.findRepetitions(mirror, elements, warnings));
+    if (elements.isEmpty()) {
+      return tile;
+    }
+    // A variable of the tile can share the array.
+    PackedColumn lon = tile.lon();
+    int length = new NumericArray(lon.type(), lon.values()).getLength();
+    Object values = NumericArray.allocate(lon.type(), length).values();
+    System.arraycopy(lon.values(), 0, values, 0, length);
+    PackedColumn copy =
+        new PackedColumn(lon.name(), lon.units(), lon.type(), values, lon.strides(), lon.packing());
+    return new TileData(
+        shape,
+        tile.lat(),
+        UnwrittenElements.markMissing(copy, elements),
+        tile.time(),
+        tile.variables());
+  }
+
+  private static boolean variesByCell(PackedColumn column) {
+    return column.strides().row() != 0 && column.strides().column() != 0;
+  }
+
+  /** The edge row runs through the row at the depth {@code span} in reverse order. */
+  private record Mirror(TripolarFold edge, int span, int pivot, int matchCount) {}
+
+  private Stream<Mirror> streamMirrors() {
+    // Land cells can lack their positions. Two cells of any row mirror themselves.
+    return IntStream.range(0, lats.length)
+        .boxed()
+        .flatMap(
+            span ->
+                IntStream.rangeClosed(-MAX_PIVOT, MAX_PIVOT)
+                    .mapToObj(pivot -> new Mirror(this, span, pivot, countMatches(span, pivot))))
+        .filter(mirror -> mirror.matchCount > Math.max(2, columnCount / 4));
+  }
+
+  /** Adds the repeated cells to {@code elements}, as indices in the array of longitudes. */
+  private void findRepetitions(Mirror mirror, BitSet elements, Consumer<String> warnings) {
+    Set<String> differingNames = new TreeSet<>();
+    for (int depth = 0; 2 * depth <= mirror.span; depth++) {
+      addCells(depth, mirror.span - depth, mirror.pivot, elements, differingNames);
+    }
+    if (!differingNames.isEmpty()) {
+      warnings.accept(
+          "the grid's fold repeats positions, but some differ in %s, so both of their readings count"
+              .formatted(Failures.formatList(differingNames)));
+    }
+  }
+
+  private int countMatches(int depth, int pivot) {
+    int matchCount = 0;
+    for (int column = 1; column < columnCount; column++) {
+      if (haveSamePosition(0, column, depth, Math.floorMod(pivot - column, columnCount))
+          && !haveSamePosition(0, column, 0, column - 1)) {
+        matchCount++;
+      }
+    }
+    return matchCount;
+  }
+
+  private boolean haveSamePosition(int depth, int column, int otherDepth, int otherColumn) {
+    return Math.abs(lats[depth][column] - lats[otherDepth][otherColumn]) <= TOLERANCE_DEGREES
+        && Math.abs(Math.IEEEremainder(lons[depth][column] - lons[otherDepth][otherColumn], 360))
+            <= TOLERANCE_DEGREES;
+  }
+
+  private void addCells(
+      int depth, int originalDepth, int pivot, BitSet elements, Set<String> differingNames) {
+    BitSet columns = new BitSet();
+    for (int column = 0; column < columnCount; column++) {
+      int original = Math.floorMod(pivot - column, columnCount);
+      if ((depth != originalDepth || original < column)
+          && haveSamePosition(depth, column, originalDepth, original)) {
+        columns.set(column);
+      }
+    }
+    // A variable that only varies along one axis numbers the cells, and corners have their own
+    // order.
+    List<PackedColumn> compared = new ArrayList<>(List.of(tile.time()));
+    tile.variables().stream()
+        .filter(
+            variable -> variesByCell(variable) && !FootprintColumns.NAMES.contains(variable.name()))
+        .forEach(compared::add);
+    for (PackedColumn variable : compared) {
+      for (int layer = 0; layer < tile.shape().layerCount(); layer++) {
+        double[] values = decodeRow(variable, layer, depth);
+        double[] originals = decodeRow(variable, layer, originalDepth);
+        for (int column = columns.nextSetBit(0);
+            column >= 0;
+            column = columns.nextSetBit(column + 1)) {
+          double original = originals[Math.floorMod(pivot - column, columnCount)];
+          if (!Double.isNaN(values[column]) && Math.abs(values[column]) != Math.abs(original)) {
+            columns.clear(column);
+            differingNames.add(variable.name());
+          }
+        }
+      }
+    }
+    for (int layer = 0; layer < tile.shape().layerCount(); layer++) {
+      int start = tile.lon().strides().getElementIndex(layer, getRow(depth), 0);
+      columns.stream()
+          .forEach(column -> elements.set(start + column * tile.lon().strides().column()));
+    }
+  }
+
+  private int getRow(int depth) {
+    return isFlipped ? depth : tile.shape().rowCount() - 1 - depth;
+  }
+
+  private double[] decodeRow(PackedColumn variable, int layer, int depth) {
+    return RepeatedMeridians.decodeElements(
+        variable,
+        IntStream.range(0, columnCount)
+            .map(column -> variable.strides().getElementIndex(layer, getRow(depth), column)));
+  }
+}

@@ -1,0 +1,257 @@
+package io.kelvin.ingest.cf;
+
+import static io.kelvin.format.PackedType.FLOAT32;
+import static io.kelvin.format.PackedType.FLOAT64;
+import static io.kelvin.format.PackedType.INT16;
+import static io.kelvin.format.PackedType.INT32;
+import static io.kelvin.format.PackedType.INT8;
+import static io.kelvin.format.PackedType.UINT16;
+import static io.kelvin.format.PackedType.UINT8;
+import static io.kelvin.ingest.Readings.assertRefused;
+import static io.kelvin.ingest.Readings.decode;
+import static io.kelvin.ingest.Readings.getVariableNames;
+import static java.lang.Double.NaN;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.kelvin.format.PackedType;
+import io.kelvin.format.TileData;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** No limit of a range or of a position removes a valid reading, and codes stay missing. */
+class ValidReadingsTest {
+  private static MemoryFile createTrack(double... lons) {
+    String dimension = "n=" + lons.length;
+    return MemoryFile.createWithStartTime()
+        .add("/wind", dimension)
+        .add("/lat", dimension)
+        .add("/lon", dimension, lons);
+  }
+
+  private static MemoryFile createSeries(double... hours) {
+    return new MemoryFile()
+        .add("/lat", "")
+        .add("/lon", "")
+        .add("/sst", "time=" + hours.length)
+        .add("/time", "time=" + hours.length, hours)
+        .set("units", "hours since 1970-01-01");
+  }
+
+  private static double[] readHours(MemoryFile file, String... flags) {
+    return Arrays.stream(decode(file.read(flags), "time")).map(millis -> millis / 3.6e6).toArray();
+  }
+
+  private static void assertLongitudes(MemoryFile file, double... expected) {
+    assertArrayEquals(expected, decode(file.read(), "lon"), 1e-9);
+  }
+
+  @Test
+  void wrapsLongitudesInEveryArrangement() {
+    assertLongitudes(createTrack(-179, -180.5, -182), -179, 179.5, 178);
+    assertLongitudes(createTrack(-178, -179, -180.5), -178, -179, 179.5);
+    assertLongitudes(createTrack(-200), 160);
+    assertLongitudes(createTrack(10, 11, -290, -200), 10, 11, 70, 160);
+    assertLongitudes(createTrack(650, 700, 750, 800, -999), 290, 340, 30, 80, -999);
+    assertLongitudes(
+        MemoryFile.createWithStartTime()
+            .add("/lat", "y=2 x=3")
+            .add("/lon", "y=2 x=3", 350, 360, 370, 351, 361, 371),
+        350,
+        360,
+        10,
+        351,
+        1,
+        11);
+  }
+
+  @Test
+  void leavesIsolatedLongitudeCodesInvalid() {
+    assertLongitudes(createTrack(10, 11, -327.68, 13, -999), 10, 11, -327.68, 13, -999);
+    assertLongitudes(
+        createTrack(10, 11, 327.67, 13).set("valid_range", FLOAT64, -180, 180), 10, 11, NaN, 13);
+    assertLongitudes(
+        createTrack(10, 11, -300, 13).set("valid_range", FLOAT64, -300, 60), 10, 11, 60, 13);
+  }
+
+  @Test
+  void clampsPackedPositionsOnlyWithinRoundingError() {
+    TileData tile =
+        MemoryFile.createWithStartTime()
+            .add("/lat", "n=3", INT32, -9_000_000, 9_000_000, 9_000_100)
+            .set("scale_factor", FLOAT64, 1e-5)
+            .add("/lon", "n=3", INT32, -18_000_000, 36_000_000, 0)
+            .set("scale_factor", FLOAT64, 1e-5)
+            .read();
+    assertArrayEquals(new double[] {-90, 90, 9_000_100 * 1e-5}, decode(tile, "lat"));
+    assertArrayEquals(new double[] {-180, 360, 0}, decode(tile, "lon"));
+  }
+
+  @Test
+  void keepsPackedValueOfUnpackedLimit() {
+    record Case(PackedType type, int packed, PackedType scaleType, double scale, double limit) {}
+    for (Case one :
+        List.of(
+            new Case(INT32, 1000, FLOAT32, 0.1, 100),
+            new Case(INT16, 1000, FLOAT64, 0.1f, 100),
+            new Case(INT16, 70, FLOAT64, 0.01, 0.7),
+            new Case(INT16, 255, FLOAT64, 0.00392157, 1),
+            new Case(INT32, 1_000_000, FLOAT32, 0.001, 1000))) {
+      for (PackedType rangeType : List.of(FLOAT32, FLOAT64)) {
+        TileData tile =
+            MemoryFile.createPoints(4)
+                .add(
+                    "/ice",
+                    "n=4",
+                    one.type,
+                    -one.packed - 1,
+                    -one.packed,
+                    one.packed,
+                    one.packed + 1)
+                .set("scale_factor", one.scaleType, one.scale)
+                .set("valid_range", rangeType, -one.limit, one.limit)
+                .read();
+        assertArrayEquals(
+            new double[] {NaN, -one.limit, one.limit, NaN},
+            decode(tile, "ice"),
+            1e-6 * one.limit,
+            one.toString());
+      }
+    }
+  }
+
+  @Test
+  void comparesFloat64ValuesWithFloat32Attributes() {
+    TileData tile =
+        MemoryFile.createPoints(2)
+            .add("/ice", "n=2", 0.7, 0.700001)
+            .set("valid_max", FLOAT32, 0.7)
+            .add("/sst", "n=2", 1e20f, 280)
+            .set("_FillValue", FLOAT64, 1e20)
+            .add("/lst", "n=2", FLOAT32, -Float.MAX_VALUE, 280)
+            .read("--fill", "lst=-3.40282e38");
+    assertArrayEquals(new double[] {0.7, NaN}, decode(tile, "ice"));
+    assertArrayEquals(new double[] {NaN, 280}, decode(tile, "sst"));
+    assertArrayEquals(new double[] {NaN, 280}, decode(tile, "lst"));
+  }
+
+  @Test
+  void ignoresRangeOfAnotherLongitudeConvention() {
+    assertLongitudes(
+        createTrack(170, 175, 185, -999).set("valid_range", FLOAT64, -180, 180),
+        170,
+        175,
+        185,
+        -999);
+    assertLongitudes(createTrack(2, 1, -1).set("valid_range", FLOAT64, 0, 360), 2, 1, -1);
+    assertLongitudes(createTrack(250).set("valid_range", FLOAT64, -180, 180), 250);
+  }
+
+  @Test
+  void ignoresRangeOfFirstJoinedFile() {
+    assertArrayEquals(
+        new double[] {24, 48, 72},
+        readHours(createSeries(24, 48, 72).set("valid_range", FLOAT64, 24, 24)));
+    assertArrayEquals(
+        new double[] {48}, readHours(createSeries(48).set("valid_range", FLOAT64, 24, 24)));
+    assertArrayEquals(
+        new double[] {NaN, 1, 2}, readHours(createSeries(-999, 1, 2).set("valid_min", FLOAT64, 0)));
+
+    MemoryFile unsorted = createSeries(48, 72, 24).set("valid_range", FLOAT64, 48, 48);
+    assertRefused(unsorted::read, "--valid-range /time=none", "--valid-range /time=48.0:48.0");
+    assertArrayEquals(
+        new double[] {48, 72, 24}, readHours(unsorted, "--valid-range", "/time=none"));
+    assertArrayEquals(
+        new double[] {48, NaN, NaN}, readHours(unsorted, "--valid-range", "/time=48.0:48.0"));
+  }
+
+  @Test
+  void refusesRangeFromBeforeConversion() {
+    MemoryFile unpacked =
+        MemoryFile.createPoints(2)
+            .add("/lst", "n=2", FLOAT32, 280, 300)
+            .set("valid_range", UINT16, 7500, 65_535);
+    assertRefused(unpacked::read, "integer type", "--valid-range /lst=none");
+    assertArrayEquals(
+        new double[] {280, 300}, decode(unpacked.read("--valid-range", "/lst=none"), "lst"));
+    assertRefused(
+        MemoryFile.createPoints(3)
+                .add("/rain", "n=3", FLOAT32, 0.5, 2, 3)
+                .set("valid_range", UINT8, 1, 255)
+            ::read,
+        "removes 1 of 3");
+    assertRefused(
+        MemoryFile.createPoints(2)
+                .add("/sst", "n=2", 6.85, 7.5)
+                .set("valid_range", FLOAT64, 270, 320)
+            ::read,
+        "removes 2 of 2");
+  }
+
+  @Test
+  void appliesIntegerRangeToCodes() {
+    TileData tile =
+        MemoryFile.createPoints(3)
+            .add("/ice", "n=3", FLOAT32, 50.5, 254, -999.9)
+            .set("valid_range", INT16, 0, 100)
+            .read();
+    assertArrayEquals(new double[] {50.5, NaN, NaN}, decode(tile, "ice"));
+  }
+
+  @Test
+  void readsOtherSpellingsOfRangesAndMissingValues() {
+    for (List<String> attribute :
+        List.of(
+            List.of("ValidRange", "0, 100"),
+            List.of("valid_range", "0 - 100"),
+            List.of("valid_range", "0-100 %"),
+            List.of("valid_range", "-5 to 100"),
+            List.of("fmissing_value", "-9999"),
+            List.of("missing_value", "-9999 (no data)"))) {
+      TileData tile =
+          MemoryFile.createPoints(3)
+              .add("/ice", "n=3", 0, 100, -9999)
+              .set(attribute.getFirst(), attribute.getLast())
+              .read();
+      assertArrayEquals(new double[] {0, 100, NaN}, decode(tile, "ice"), attribute.toString());
+    }
+  }
+
+  @Test
+  void removesFlagCodesOnlyFromQuantities() {
+    TileData tile =
+        MemoryFile.createPoints(2)
+            .add("/ice", "n=2", UINT8, 50, 251)
+            .set("scale_factor", FLOAT64, 0.01)
+            .set("flag_values", INT8, -5, -4)
+            .add("/surface", "n=2", UINT8, 50, 251)
+            .set("flag_values", UINT8, 50, 251)
+            .read();
+    assertArrayEquals(new double[] {0.5, NaN}, decode(tile, "ice"));
+    assertArrayEquals(new double[] {50, 251}, decode(tile, "surface"));
+  }
+
+  @Test
+  void refusesFileWhoseMeasurementsAreAllSkipped() {
+    MemoryFile file = MemoryFile.createPoints(2).add("/spectrum", "n=2 channel=300");
+    assertRefused(file::read, "every measurement would be skipped", "/spectrum");
+    assertEquals(List.of(), getVariableNames(file.read("--variables", "/lat")));
+    assertEquals(List.of(), getVariableNames(MemoryFile.createPoints(2).read()));
+  }
+
+  @Test
+  void keepsVariablesBesideSampledPositions() {
+    TileData tile =
+        new MemoryFile()
+            .add("/time", "time=2")
+            .set("units", "days since 2026-01-01")
+            .add("/lat", "lat=2")
+            .add("/lon", "lon=2")
+            .add("/warmest_lat", "time=2 lat=2 lon=2")
+            .add("/warmest_lon", "time=2 lat=2 lon=2")
+            .add("/sst", "time=2 lat=2 lon=2")
+            .read();
+    assertEquals(List.of("warmest_lat", "warmest_lon", "sst"), getVariableNames(tile));
+  }
+}

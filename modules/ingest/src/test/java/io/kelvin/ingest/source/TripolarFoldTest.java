@@ -1,0 +1,98 @@
+package io.kelvin.ingest.source;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.kelvin.format.PackedColumn;
+import io.kelvin.format.PackedType;
+import io.kelvin.format.Packing;
+import io.kelvin.format.Shape;
+import io.kelvin.format.Strides;
+import io.kelvin.format.TileData;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class TripolarFoldTest {
+  private static final int COLUMN_COUNT = 12;
+  private static final int ROW_COUNT = 6;
+
+  private final List<String> warnings = new ArrayList<>();
+
+  /**
+   * Returns the index of each cell's original, if the last row mirrors the one {@code span} before.
+   */
+  private static int[] createOriginals(int span, int pivot) {
+    return IntStream.range(0, ROW_COUNT * COLUMN_COUNT)
+        .map(
+            cell -> {
+              int row = 2 * (ROW_COUNT - 1) - span - cell / COLUMN_COUNT;
+              return Math.min(cell, row * COLUMN_COUNT + Math.floorMod(pivot - cell, COLUMN_COUNT));
+            })
+        .toArray();
+  }
+
+  private static PackedColumn createColumn(String name, DoubleStream values) {
+    return new PackedColumn(
+        name,
+        "",
+        PackedType.FLOAT64,
+        values.toArray(),
+        Shape.ofRows(ROW_COUNT, COLUMN_COUNT).getDenseStrides(),
+        Packing.IDENTITY);
+  }
+
+  private static TileData createTile(int[] originals, DoubleStream values) {
+    return new TileData(
+        Shape.ofRows(ROW_COUNT, COLUMN_COUNT),
+        createColumn("lat", Arrays.stream(originals).asDoubleStream()),
+        createColumn("lon", Arrays.stream(originals).mapToDouble(cell -> cell % COLUMN_COUNT * 30)),
+        PackedColumn.ofTime(new long[1], Strides.PER_TILE),
+        List.of(createColumn("u", values)));
+  }
+
+  private int[] listKept(TileData tile, int[] originals) {
+    double[] lons = TripolarFold.removeCells(tile, warnings::add).lon().decodeValues();
+    return IntStream.range(0, lons.length)
+        .filter(cell -> !Double.isNaN(lons[cell]))
+        .map(cell -> originals[cell])
+        .sorted()
+        .toArray();
+  }
+
+  @Test
+  void keepsEachCellOnceForEveryPivot() {
+    for (int span = 0; span < 4; span++) {
+      for (int pivot = -2; pivot <= 2; pivot++) {
+        int[] originals = createOriginals(span, pivot);
+        int[] expected = Arrays.stream(originals).distinct().sorted().toArray();
+        TileData vectors =
+            createTile(
+                originals,
+                IntStream.range(0, originals.length)
+                    .mapToDouble(cell -> cell == originals[cell] ? cell : -originals[cell]));
+        assertArrayEquals(expected, listKept(vectors, originals));
+        assertArrayEquals(expected, listKept(RepeatedMeridians.transposeTile(vectors), originals));
+        int[] flipped =
+            IntStream.range(0, originals.length)
+                .map(cell -> originals[originals.length - 1 - cell])
+                .toArray();
+        assertArrayEquals(
+            expected,
+            listKept(createTile(flipped, Arrays.stream(flipped).asDoubleStream()), flipped));
+      }
+    }
+    assertEquals(List.of(), warnings);
+  }
+
+  @Test
+  void keepsCellsWithOtherValues() {
+    int[] originals = createOriginals(1, -1);
+    TileData tile = createTile(originals, IntStream.range(0, originals.length).asDoubleStream());
+    assertEquals(originals.length, listKept(tile, originals).length);
+    assertEquals(1, warnings.size());
+  }
+}
