@@ -16,5 +16,6 @@
 - **Wrong guess.** A loop over random self-intersecting polygons never threw, in 84 JVMs. The profile has to be that of real footprints.
 - **Fix.** Every node, every command and the Java tests run with `-XX:-ReduceAllocationMerges`. The other options only hide this instance or cost far more, and the same defect could give a wrong value elsewhere.
   The method is unchanged, so that its test keeps showing whether the option works. The reporter of an exhausted heap runs without C2.
-- **Cost.** COST
+- **Cost.** On the 12 public queries from memory, in three alternating runs on an idle machine, the median round took 3.94, 4.14 and 3.98 s against 3.66, 3.93 and 3.83 s: 4% more, although single rounds ranged
+  from 3.2 to 4.4 s. The compute nodes took 43.2, 45.3 and 39.9 CPU-seconds against 42.2, 44.5 and 43.5. The results had the same bits.
 - **Test.** `MiscompilationTest`.

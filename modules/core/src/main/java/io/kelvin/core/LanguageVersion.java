@@ -16,8 +16,8 @@ public enum LanguageVersion {
    */
   V1(1),
   /**
-   * {@code True} and {@code False} are numbers and no conditions, and the snapping of footprints
-   * ignores the precision of their coordinates.
+   * {@code True} and {@code False} are numbers and no conditions, {@code ~} of a variable of 0 and
+   * 1 is valid, and the snapping of footprints ignores the precision of their coordinates.
    */
   V2(2),
   V3(3);

@@ -136,6 +136,11 @@ final class NetcdfWriter {
             || (!grid.hasTimeStep() && TIME_UNITS.matcher(units).lookingAt()))) {
       attributes.put("units", "1 " + units.strip());
     }
+    // GDAL takes an axis X in another unit for a longitude, and wraps it.
+    if ("projection_x_coordinate".equals(attributes.get("standard_name"))
+        && !"m".equals(attributes.get("units"))) {
+      attributes.remove("axis");
+    }
     return new NetcdfVariable(
         coordinate.name(), coordinate.dimensions(), coordinate.type(), attributes);
   }

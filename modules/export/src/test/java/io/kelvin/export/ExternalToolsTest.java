@@ -148,6 +148,19 @@ class ExternalToolsTest {
     assertTrue(runTool("cdo -s griddes map.nc").contains("gridtype = projection"));
   }
 
+  @Test
+  void gdalKeepsAnExtentInKilometres() throws Exception {
+    assumeNetcdfDriver();
+    String crs = "+proj=utm +zone=33 +units=km";
+    Path zarr =
+        SampleResults.writeProjectedResult(
+            directory.resolve("map"), crs, List.of(400, 5500, 500, 5600), 10, 10);
+    Exporter.export(zarr, directory.resolve("map.nc"), "peak");
+    String description = runTool("gdalinfo --config CPL_LOG gdal.log map.nc");
+    assertTrue(description.contains("Origin = (400.0"), description);
+    assertTrue(runTool("cdo -s griddes map.nc").contains("gridtype = projection"));
+  }
+
   private void assumeNetcdfDriver() throws Exception {
     assumeTrue(
         System.getenv("CI") != null || runTool("gdalinfo --formats").contains("netCDF -"),

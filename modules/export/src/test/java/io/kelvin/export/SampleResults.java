@@ -58,13 +58,20 @@ final class SampleResults {
   /** Writes a result of 25 km cells, whose south-western corner is at x = 100 km, y = 2,000 km. */
   static Path writeProjectedResult(Path directory, String crs, int width, int height)
       throws IOException {
+    List<Integer> extent =
+        List.of(100_000, 2_000_000, 100_000 + 25_000 * width, 2_000_000 + 25_000 * height);
+    return writeProjectedResult(directory, crs, extent, width, height);
+  }
+
+  static Path writeProjectedResult(
+      Path directory, String crs, List<Integer> extent, int width, int height) throws IOException {
     Query query =
         QueryParser.parse(
             """
-            {"dataset": "sample", "grid": {"crs": "%s", "extent": [1e5, 2e6, %d, %d], "resolution": 25000},
+            {"dataset": "sample", "grid": {"crs": "%s", "extent": %s, "width": %d, "height": %d},
              "aggregates": {"peak": {"op": "max", "value": "sst"}, "total": {"op": "sum", "value": "sst"},
                "spread": {"op": "histogram", "value": "sst", "range": [270, 300], "bins": 3}}}"""
-                .formatted(crs, 100_000 + 25_000 * width, 2_000_000 + 25_000 * height));
+                .formatted(crs, extent, width, height));
     return writeResult(directory, query, ARRAYS);
   }
 

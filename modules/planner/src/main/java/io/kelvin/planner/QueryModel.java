@@ -2,6 +2,7 @@ package io.kelvin.planner;
 
 import io.kelvin.aggregate.AccumulatorLayout;
 import io.kelvin.core.BitOperations;
+import io.kelvin.core.BooleanVariables;
 import io.kelvin.core.CellMapping;
 import io.kelvin.core.CoarseCoordinates;
 import io.kelvin.core.DatasetStats;
@@ -56,6 +57,9 @@ public record QueryModel(
     DatasetStats stats = StatsMessages.getDatasetStats(spec);
     if (spec.getLanguageVersion() >= LanguageVersion.V2.getNumber()) {
       BitOperations.checkExactness(query, stats);
+    }
+    if (spec.getLanguageVersion() >= LanguageVersion.V3.getNumber()) {
+      BooleanVariables.checkInversions(query, stats);
     }
     AccumulatorLayout accumulator = AccumulatorLayout.create(query, stats);
 
