@@ -61,6 +61,7 @@ def create_parser() -> argparse.ArgumentParser:
     reuse_parser.add_argument("--memory", type=int, default=64, help="each compute node's, in MiB")
     scenario_parser.add_argument("names", nargs="*", help=f"by default all of {', '.join(SCENARIOS)}")
     scenario_parser.add_argument("--jobs", type=int, default=1, help="scenarios at a time")
+    scenario_parser.add_argument("--segments", action="store_true", help="compact the base tiles first")
     load_parser.add_argument("--endpoint", required=True, help="the coordinators' URLs, separated by commas")
     load_parser.add_argument("--clients", type=int, default=load.QUERY_CLIENT_COUNT, help="concurrent queries")
     load_parser.add_argument("--snapshot-retention", type=float, help="the cluster's, if it is shorter than the run")
@@ -139,9 +140,10 @@ def run_remote_load(arguments: argparse.Namespace) -> None:
     load.record_final_state(session)
 
 
-def run_scenario_process(directory: Path, name: str) -> bool:
+def run_scenario_process(directory: Path, name: str, uses_segments: bool) -> bool:
     start = time.monotonic()
     command = [sys.executable, "-m", "faults", "scenarios", name, "--output", str(directory / name)]
+    command += ["--segments"] if uses_segments else []
     process = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
     verdict = "passed" if process.returncode == 0 else f"FAILED\n{process.stdout}"
     print(f"{name} ({time.monotonic() - start:.0f} s): {verdict}", flush=True)
@@ -156,7 +158,9 @@ def run_command(arguments: argparse.Namespace) -> bool:
     if arguments.command == "scenarios" and len(arguments.names) != 1:
         with ThreadPoolExecutor(arguments.jobs) as executor:
             names = arguments.names or list(SCENARIOS)
-            return all(list(executor.map(lambda name: run_scenario_process(directory, name), names)))
+            return all(
+                list(executor.map(lambda name: run_scenario_process(directory, name, arguments.segments), names))
+            )
     if arguments.command != "load":
         enter_namespaces()
     directory.mkdir(parents=True)
@@ -176,7 +180,8 @@ def run_command(arguments: argparse.Namespace) -> bool:
             directory, arguments.seconds, arguments.seed, arguments.dataset, options, arguments.fault_seconds
         )
     else:
-        testbed = Testbed(directory, SCENARIO_OPTIONS[arguments.names[0]])
+        options = SCENARIO_OPTIONS[arguments.names[0]]
+        testbed = Testbed(directory, options.with_segments() if arguments.segments else options)
         SCENARIOS[arguments.names[0]](testbed)
         testbed.record_final_state()
     return check_histories([directory / "history.jsonl"], [])

@@ -183,9 +183,7 @@ class Checker:
                 if code != "not_found" and not (commits and version == commits[-1].version):
                     yield Violation("idempotency", "expected not_found for the delete of an absent tile", write)
             elif live is not None and live.content == content:
-                if version is not None and version > live.version and self._is_segment_lost(write):
-                    commits.append(Commit(version, content, write))
-                elif version != live.version:
+                if version != live.version:
                     yield Violation("idempotency", f"expected the live version {live.version}", write)
             elif live is not None and content is not None and not write["replace"]:
                 if code != "conflict":
@@ -194,13 +192,6 @@ class Checker:
                 yield Violation("idempotency", "expected a new version", write)
             else:
                 commits.append(Commit(version, content, write))
-
-    def _is_segment_lost(self, write: Event) -> bool:
-        """Return whether write can have found a segment without a replica, which gives its tile a new version."""
-        return any(
-            outage["kind"] == "lost_segment" and outage["start"] < write["start"] < outage["end"]
-            for outage in self._outages
-        )
 
     def _check_compactions(self) -> Iterator[Violation]:
         """A compaction succeeds under tolerated faults, and leaves no more tiles uncompacted than were added since."""

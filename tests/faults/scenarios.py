@@ -49,6 +49,14 @@ register_uncached_scenario = register_scenario_with(Options(uses_cache=False))
 """For a fault that affects reads from the storage nodes, which a cache hit or a kept state avoids."""
 
 
+def register_compacted_twin(function: Scenario) -> Scenario:
+    """Register a registered scenario again, as NAME_in_segments, with compacted base tiles."""
+    name = f"{function.__name__}_in_segments"
+    SCENARIOS[name] = function
+    SCENARIO_OPTIONS[name] = SCENARIO_OPTIONS[function.__name__].with_segments()
+    return function
+
+
 def assert_error(event: Event, codes: Iterable[str], text: str = "") -> None:
     assert event.get("error", {}).get("code") in codes, f"expected one of {codes}: {event}"
     assert text in event["error"]["message"], f"expected {text!r} in the message: {event}"
@@ -76,6 +84,23 @@ def get_replica_nodes(testbed: Testbed) -> list[IsolatedNode]:
 
 def find_replica_file(node: IsolatedNode, tile_bytes: bytes) -> Path:
     return next(path for path in node.list_files("tiles") if path.read_bytes().endswith(tile_bytes))
+
+
+def find_replica_files(testbed: Testbed) -> list[Path]:
+    """Return the copies, on the nodes of get_replica_nodes, of one file with readings of the tile base-0."""
+    tile_bytes = testbed.target.tiles[0].encoded_bytes
+    # A segment's description has each member's id after its length.
+    member_bytes = len("base-0").to_bytes(2, "little") + b"base-0"
+    paths_by_name = [
+        {
+            path.name: path
+            for path in node.list_files("tiles")
+            if (content := path.read_bytes()).endswith(tile_bytes) or member_bytes in content
+        }
+        for node in get_replica_nodes(testbed)
+    ]
+    name = min(set.intersection(*map(set, paths_by_name)))
+    return [paths[name] for paths in paths_by_name]
 
 
 def split_coordinators(testbed: Testbed) -> tuple[IsolatedNode, list[IsolatedNode]]:

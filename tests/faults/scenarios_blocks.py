@@ -14,7 +14,7 @@ from clusters.waiting import wait_until
 from faults import load
 from faults.scenarios import (
     assert_error,
-    find_replica_file,
+    find_replica_files,
     get_replica_nodes,
     register_uncached_scenario,
 )
@@ -96,7 +96,7 @@ def corrupt_both_replicas(testbed: Testbed) -> None:
     version.
     """
     session, cluster, tile_bytes = testbed.session, testbed.cluster, testbed.target.tiles[0].encoded_bytes
-    paths = [find_replica_file(node, tile_bytes) for node in get_replica_nodes(testbed)]
+    paths = find_replica_files(testbed)
     original = paths[0].read_bytes()
 
     def has_two_partial_files() -> bool:

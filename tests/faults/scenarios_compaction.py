@@ -43,18 +43,6 @@ def _list_copies(testbed: Testbed) -> dict[str, list[Path]]:
     return copies
 
 
-def _compact_and_release(testbed: Testbed, session: Session) -> None:
-    """Compact the dataset, and wait until the storage nodes have only two copies of each segment."""
-    compaction = session.compact_dataset()
-    assert "error" not in compaction, compaction
-
-    def has_only_segments() -> bool:
-        segment_count = testbed.cluster.get_status()["segment_count"]
-        return bool([len(paths) for paths in _list_copies(testbed).values()] == [2] * segment_count)
-
-    assert wait_until(has_only_segments, RECOVERY_TIMEOUT_SECONDS)
-
-
 def _wait_for_file_change(testbed: Testbed, is_deletion: bool) -> None:
     """Return as soon as the storage nodes have a new segment or, if is_deletion, have deleted one."""
     deadline = time.monotonic() + RECOVERY_TIMEOUT_SECONDS
@@ -95,7 +83,7 @@ def lose_power_during_compaction(testbed: Testbed) -> None:
 def damage_segments(testbed: Testbed) -> None:
     """Parity restores a sector that is lost in both copies. Only their files restore the tiles of a lost segment."""
     session, random = testbed.session, Random(1)
-    _compact_and_release(testbed, session)
+    testbed.compact_and_release(session)
     originals = {name: paths[0].read_bytes() for name, paths in _list_copies(testbed).items()}
 
     def has_original_copies() -> bool:
@@ -188,7 +176,7 @@ def restore_catalog_from_before_compaction(testbed: Testbed) -> None:
     Leaders and storage nodes are killed while the restored catalog searches for them.
     """
     session, cluster = testbed.session, testbed.cluster
-    _compact_and_release(testbed, session)
+    testbed.compact_and_release(session)
     for index in range(model.BASE_CONTENT_COUNT):
         assert "version" in session.put_tile(f"new-{index}", model.BASE_CONTENT_COUNT + index)
     assert "version" in session.delete_tile("base-0")
@@ -204,7 +192,7 @@ def restore_catalog_from_before_compaction(testbed: Testbed) -> None:
 
     def has_rewritten_segment() -> bool:
         """The segments of base-0 become stale once that tile is purged."""
-        _compact_and_release(testbed, undone_session)
+        testbed.compact_and_release(undone_session)
         return bool(earlier_segment_names - _list_copies(testbed).keys())
 
     assert wait_until(has_rewritten_segment, RECOVERY_TIMEOUT_SECONDS)

@@ -14,7 +14,7 @@ from clusters.waiting import wait_until
 
 from faults import load
 from faults.injector import flip_bit
-from faults.scenarios import find_replica_file, get_replica_nodes, register_scenario, register_uncached_scenario
+from faults.scenarios import find_replica_files, get_replica_nodes, register_scenario, register_uncached_scenario
 from faults.testbed import Testbed
 
 READ_SYSCALLS = "pread64,preadv2,sendfile,copy_file_range"
@@ -134,8 +134,8 @@ def repeat_ingest_without_copies(testbed: Testbed) -> None:
             assert any(path.read_bytes().endswith(tile_bytes) for path in node.list_files("tiles")), node_id
 
     with testbed.record_fault("no_intact_replica", is_tolerated=False):
-        for node in get_replica_nodes(testbed):
-            flip_bit(find_replica_file(node, tile_bytes), random)
+        for path in find_replica_files(testbed):
+            flip_bit(path, random)
         assert_ingest_is_durable()
     with testbed.record_fault("no_replica", is_tolerated=False):
         assert wait_until(lambda: len(get_replica_nodes(testbed)) == 2, RECOVERY_TIMEOUT_SECONDS)

@@ -102,12 +102,12 @@ def test_snapshot_may_include_a_concurrent_write() -> None:
     assert find_rules(events) == set()
 
 
-def test_repeated_put_takes_a_version_only_while_a_segment_is_lost() -> None:
+def test_repeated_put_takes_no_version_even_while_a_segment_is_lost() -> None:
     events = create_events()
     events["new_version"] = create_put("a", SECOND, version=5, start=1000, end=1001)
     assert find_rules(events) == {"idempotency"}
     events["loss"] = {"type": "fault", "kind": "lost_segment", "is_tolerated": False, "start": 999, "end": 1002}
-    assert find_rules(events) == set()
+    assert find_rules(events) == {"idempotency"}
 
 
 # The event, the fields that replace its own (None removes one), and the violated rule.

@@ -3,11 +3,13 @@
 import contextlib
 from collections import Counter
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from random import Random
+from typing import Self
 
-from clusters.isolated import IsolatedCluster
+from clusters.isolated import RECOVERY_TIMEOUT_SECONDS, IsolatedCluster
+from clusters.waiting import wait_until
 
 from faults import load
 from faults.history import History, get_time
@@ -49,7 +51,12 @@ class Options:
     """The tiles: "default" for those of model, or "reuse" for those of reuse_model."""
     is_compacted: bool = False
     """The cluster has segments, and the load compacts the dataset continuously."""
+    starts_with_segments: bool = False
+    """The base tiles are compacted, and their files deleted, before the scenario. It needs is_compacted."""
     max_feature_level: int | None = None
+
+    def with_segments(self) -> Self:
+        return replace(self, is_compacted=True, starts_with_segments=True)
 
 
 class Testbed:
@@ -88,6 +95,14 @@ class Testbed:
         )
         self.session = Session(self.target, Random(0))
         load.ingest_base_tiles(self.session, SNAPSHOT_RETENTION_SECONDS, options.workload)
+        if options.starts_with_segments:
+            self.compact_and_release(self.session)
+
+    def compact_and_release(self, session: Session) -> None:
+        """Compact the dataset, and wait until the storage nodes have only the replicas of its segments."""
+        compaction = session.compact_dataset()
+        assert "error" not in compaction, compaction
+        assert wait_until(lambda: not self._find_surplus_segments(), RECOVERY_TIMEOUT_SECONDS)
 
     @contextlib.contextmanager
     def record_fault(self, kind: str, is_tolerated: bool) -> Iterator[None]:

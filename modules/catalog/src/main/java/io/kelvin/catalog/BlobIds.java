@@ -150,8 +150,18 @@ final class BlobIds {
 
   /** Returns whether another catalog may have acknowledged this blob on the given node. */
   boolean needsConfirmation(long blobId, int nodeNumber) {
-    return (nodeNumber > lastConfirmedNodeNumber || blobId >= confirmedEndId)
-        && (isUnrecordedRestore() || !ownIds.contains(blobId));
+    return (nodeNumber > lastConfirmedNodeNumber || blobId >= confirmedEndId) && isForeign(blobId);
+  }
+
+  boolean isForeign(long blobId) {
+    return isUnrecordedRestore() || !ownIds.contains(blobId);
+  }
+
+  /**
+   * A later backup can name the file, whether this catalog has never known it or has released it.
+   */
+  boolean isDeletionDelayed(long blobId) {
+    return isForeign(blobId) && !hasConfirmationDelayElapsed();
   }
 
   /** A restore by an earlier release did not record where the backup's ids end. */
@@ -161,13 +171,9 @@ final class BlobIds {
 
   /** Returns whether the node can delete a blob with this id if no retained tile has it. */
   boolean isInCollectionRange(long blobId, int nodeNumber) {
-    if (isReleased(blobId)) {
-      return !isCollectionDisabled;
-    }
     return !isCollectionDisabled
-        && blobId < watermark
-        && !needsConfirmation(blobId, nodeNumber)
-        && (ownIds.contains(blobId) || hasConfirmationDelayElapsed());
+        && !isDeletionDelayed(blobId)
+        && (isReleased(blobId) || (blobId < watermark && !needsConfirmation(blobId, nodeNumber)));
   }
 
   /**

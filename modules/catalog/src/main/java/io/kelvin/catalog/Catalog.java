@@ -144,6 +144,9 @@ public interface Catalog {
   /** Returns whether the blob is a live tile of an earlier release that awaits ClassifyTiles. */
   boolean isUnclassified(long blobId);
 
+  /** Returns the names of a retained tile's variables, in the order of its own file. */
+  List<String> listVariableNames(long blobId);
+
   /** Returns the file with the given blob id, which can be retired. */
   Optional<TileRecord> findTile(long blobId);
 
@@ -162,11 +165,14 @@ public interface Catalog {
    */
   List<TileRecord> listFilesOf(TileRecord tile);
 
+  /** Returns whether a restore has lost {@code version}, because it is later than the backup. */
+  boolean isLostInRestore(long version);
+
   /**
-   * Counts the tiles that are in segments, and that a restore has lost because they are later than
-   * its backup.
+   * Returns whether the segment has a member that a restore has lost, and a replica on a node whose
+   * unknown tiles no operator has confirmed.
    */
-  long countMembersLostInRestore();
+  boolean hasUnconfirmedTiles(long segmentBlobId);
 
   /**
    * Returns at most {@code limit} segments of the present layout above {@code afterBlobId}, in
@@ -215,7 +221,7 @@ public interface Catalog {
    */
   long countTiles(Predicate<int[]> replicaFilter);
 
-  /** Counts the retained tiles that are deleted or replaced, and have no recorded replica. */
+  /** Counts the files without a recorded replica that are retired, or have no live tile. */
   long countLostEndedTiles();
 
   /** Starts a pass over the retained tiles that pass the filter when the pass reaches them. */
@@ -265,6 +271,14 @@ public interface Catalog {
 
   /** Returns whether the node's copy has such an id, no retained tile and no confirmation. */
   boolean needsConfirmation(long blobId, int nodeNumber);
+
+  /** Returns whether another catalog, or this one after its backup, can have committed the id. */
+  boolean isForeign(long blobId);
+
+  /**
+   * Returns whether the id is foreign, and the delay after the latest confirmation has not ended.
+   */
+  boolean isDeletionDelayed(long blobId);
 
   /** Returns the registered nodes, in order of node number. */
   List<NodeRecord> getNodes();

@@ -33,6 +33,7 @@ import io.kelvin.protocol.proto.UserRecord;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -42,6 +43,7 @@ import java.util.function.LongPredicate;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 
 /** The catalog's state machine. Its state is a function of the applied commands alone. */
 public final class CatalogState implements Catalog, ReplicatedState<Command, CommandResult> {
@@ -363,6 +365,12 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
   }
 
   @Override
+  public List<String> listVariableNames(long blobId) {
+    Tile tile = tables.tiles.findByBlobId(blobId);
+    return tile == null ? List.of() : tile.getSummary().getVariableNames(tile.getDetails());
+  }
+
+  @Override
   public Optional<TileRecord> findTile(long blobId) {
     return tables.tiles.findFile(blobId);
   }
@@ -390,14 +398,20 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
   }
 
   @Override
-  public long countMembersLostInRestore() {
-    return tables.tiles.getDatasets().values().stream()
-        .flatMap(dataset -> dataset.files().getSegments().streamSegments())
-        .filter(Segment::hasPurgedMember)
-        .flatMap(segment -> segment.toContent().getMemberVersionsList().stream())
-        .filter(tables.history::isLostInRestore)
-        .distinct()
-        .count();
+  public boolean isLostInRestore(long version) {
+    return tables.history.isLostInRestore(version);
+  }
+
+  @Override
+  public boolean hasUnconfirmedTiles(long segmentBlobId) {
+    SegmentTable segments = tables.tiles.getSegments();
+    Segment segment = segments.findSegment(segmentBlobId);
+    return segment != null
+        && Arrays.stream(segments.getReplicas(segment))
+            .anyMatch(nodeNumber -> tables.blobIds.needsConfirmation(segmentBlobId, nodeNumber))
+        && IntStream.range(0, segment.getMemberCount())
+            .mapToLong(segment::getMemberVersion)
+            .anyMatch(this::isLostInRestore);
   }
 
   @Override
@@ -583,6 +597,16 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
   @Override
   public boolean needsConfirmation(long blobId, int nodeNumber) {
     return tables.blobIds.needsConfirmation(blobId, nodeNumber) && !tables.tiles.hasFile(blobId);
+  }
+
+  @Override
+  public boolean isForeign(long blobId) {
+    return tables.blobIds.isForeign(blobId);
+  }
+
+  @Override
+  public boolean isDeletionDelayed(long blobId) {
+    return tables.blobIds.isDeletionDelayed(blobId);
   }
 
   @Override

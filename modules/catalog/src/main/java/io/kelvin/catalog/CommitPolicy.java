@@ -66,7 +66,13 @@ public final class CommitPolicy {
     // Even a replacement must not give the names of the tile that it ends to other sources.
     dataset.summary().checkSources(commit, List.of());
     List<TileOverlap> overlaps = List.of();
-    if (bounds != null && commit.hasPositionHash() && !commit.getKeepBoth()) {
+    Tile replaced = tiles.findLive(commit.getDataset(), commit.getTileId());
+    // A lost tile's content was accepted before, and its neighbours can be lost with it.
+    boolean isRestoration =
+        replaced != null
+            && replaced.getDetails().contentHash().equals(commit.getContentHash())
+            && !checks.replacesMetadata(commit);
+    if (bounds != null && commit.hasPositionHash() && !commit.getKeepBoth() && !isRestoration) {
       DuplicateRules rules = new DuplicateRules(tiles, dataset, commit, bounds, comparisons);
       if (!rules.getMissingComparisons().isEmpty()) {
         return new MissingComparisons(rules.getMissingComparisons());
@@ -74,7 +80,6 @@ public final class CommitPolicy {
       rules.addOutcome(outcome);
       overlaps = rules.getOverlaps();
     }
-    Tile replaced = tiles.findLive(commit.getDataset(), commit.getTileId());
     if (replaced != null) {
       outcome.addEndedBlobIds(replaced.getBlobId());
     }

@@ -34,7 +34,7 @@ final class SegmentTable {
     this.replicaSets = replicaSets;
   }
 
-  /** Returns the number of segments without a live member and without a replica. */
+  /** Returns the number of segments without a replica that are retired or have no live member. */
   long getLostEndedCount() {
     return lostEndedCount;
   }
@@ -141,7 +141,8 @@ final class SegmentTable {
   private void updateCounts(Segment segment, int delta) {
     replicaSets.addTiles(segment.getReplicaSetId(), delta, segment.getLength());
     heapBytes += delta * segment.estimateHeapBytes();
-    if (getReplicas(segment).length == 0 && segment.getLastEndVersion() != Segment.LIVE) {
+    if (getReplicas(segment).length == 0
+        && (segment.getLastEndVersion() != Segment.LIVE || segment.getRetiredVersion() != 0)) {
       lostEndedCount += delta;
     }
   }

@@ -316,7 +316,7 @@ final class TileTable {
     if (tile.awaitsCompaction()) {
       tile.getFiles().addUncompactedTiles(delta, length);
     }
-    if (!tile.isLive() && getReplicas(tile).length == 0) {
+    if ((!tile.isLive() || tile.isCompacted()) && getReplicas(tile).length == 0) {
       lostEndedTileCount += delta;
     }
   }

@@ -42,6 +42,18 @@ class CommitPolicyTest {
   }
 
   @Test
+  void lostTileIsRestoredWithoutAComparisonWithItsNeighbours() {
+    TileRecord lost = catalog.commitTile(createCommit("a", 1, BOUNDS));
+    addTile(createCommit("neighbour", 2, BOUNDS));
+    CommitTile.Builder repeated =
+        createCommit("a", 1, BOUNDS)
+            .setContentHash(lost.getContentHash())
+            .setRequestId("repeated")
+            .setRestoresCompactedTile(true);
+    assertEquals(3, catalog.commitTile(repeated).getVersion());
+  }
+
+  @Test
   void overlappingTilesAreFoundInIndexedBlocks() throws IOException {
     catalog.commitTile(createCommit("east", 1, new Bounds(-180, 0, -179.5, 0, 500, 500)));
     catalog.commitTile(createCommit("edge", 2, new Bounds(178, 0, 179.4, 1, 0, 1000)));

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.kelvin.core.ErrorCode;
+import io.kelvin.core.KelvinException;
 import io.kelvin.format.PackedColumn;
 import io.kelvin.format.PackedType;
 import io.kelvin.format.Packing;
@@ -18,23 +19,28 @@ import io.kelvin.format.TileData;
 import io.kelvin.format.TileEncoder;
 import io.kelvin.format.TileIndex;
 import io.kelvin.protocol.BlobMethods;
+import io.kelvin.protocol.FeatureLevels;
 import io.kelvin.protocol.LeaderMethods;
 import io.kelvin.protocol.proto.Command;
 import io.kelvin.protocol.proto.CommitUploadRequest;
+import io.kelvin.protocol.proto.DeleteTile;
 import io.kelvin.protocol.proto.ReadBlobsRequest;
 import io.kelvin.protocol.proto.ReadBlobsResponse;
+import io.kelvin.protocol.proto.SalvageBlobResponse;
 import io.kelvin.protocol.proto.SegmentContent;
 import io.kelvin.protocol.proto.StatBlobResponse;
 import io.kelvin.protocol.proto.SwapFiles;
 import io.kelvin.protocol.proto.TileRecord;
 import io.kelvin.protocol.proto.TileUpload;
 import io.kelvin.transport.Envelope;
+import io.kelvin.transport.Transport;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -52,21 +58,29 @@ class SegmentAdoptionTest {
   private static final int SIDE = 256;
   private static final byte[] TILE = encodeTile();
   private static final TileIndex TILE_INDEX = TileIndex.parse(ByteBuffer.wrap(TILE));
-  private static final long COLLECTION_MILLIS = 200_000;
+  static final long COLLECTION_MILLIS = 200_000;
 
-  private final TestCluster cluster = TestCluster.createWithSegments(2, 1);
+  final TestCluster cluster =
+      new TestCluster(2, 1, 2, 1, TestCluster.REPAIR_GRACE_MILLIS, getFeatureLevel());
   private final Map<Long, byte[]> contentsByBlobId = new HashMap<>();
   private final Map<Long, SwapFiles.Output> outputsByBlobId = new HashMap<>();
-  private final List<TileRecord> tiles = new ArrayList<>();
+  final List<TileRecord> tiles = new ArrayList<>();
   private boolean areReadsFailing;
+
+  /** The blobs whose index has a flipped bit in every copy. */
+  final Set<Long> damagedIds = new HashSet<>();
+
+  boolean isSalvagePossible = true;
   @TempDir Path directory;
+
+  int getFeatureLevel() {
+    return FeatureLevels.SEGMENTS;
+  }
 
   @BeforeEach
   void ingestTiles() {
     assertEquals(4, TILE_INDEX.getChunkCount());
-    for (FakeNode node : cluster.storageNodes) {
-      node.start().register(BlobMethods.READ_BLOBS, request -> readRange(request.message()));
-    }
+    cluster.storageNodes.forEach(this::startNode);
     cluster.loop.runFor(1_000);
     ingestTile("a");
     ingestTile("b");
@@ -116,7 +130,7 @@ class SegmentAdoptionTest {
     long secondWest = writeSegment(List.of(tiles.getLast()), 0, 1);
     swapFiles(List.of(west, firstEast), whole, secondWest);
     // Its deletion was still pending.
-    cluster.storageNodes.forEach(node -> node.tiles.add(west));
+    cluster.storageNodes.forEach(node -> addFile(node, west));
 
     restoreBackup(backup);
     assertEquals(Set.of(whole), getFileIds(first));
@@ -216,6 +230,137 @@ class SegmentAdoptionTest {
     assertTrue(cluster.getStoredBlobIds().contains(unknown));
   }
 
+  @Test
+  void segmentWithTwoCopiesIsPreferredToOneLeftoverFile() throws IOException {
+    byte[] backup = captureCatalog();
+    long segmentId = writeSegment(tiles, 0, 1, 2, 3);
+    swapFiles(getTileIds(), segmentId);
+    FakeNode staleNode = cluster.storageNodes.getFirst();
+    staleNode.tiles.addAll(getTileIds());
+    cluster.storageNodes.forEach(node -> node.isCopyFailing = true);
+
+    restoreBackup(backup);
+    tiles.forEach(tile -> assertEquals(Set.of(segmentId), getFileIds(tile)));
+    staleNode.corruptTiles.addAll(getTileIds());
+    enableCollection(0);
+    assertEquals(Set.of(segmentId), cluster.getStoredBlobIds());
+  }
+
+  @Test
+  void laterTilesAreCountedOnceEachAndTheirDatasetIsNamed() throws IOException {
+    byte[] backup = captureCatalog();
+    List.of("c", "d", "e", "uncompacted").forEach(this::ingestTile);
+    List<TileRecord> compacted = tiles.subList(2, 5);
+    List<Long> inputIds = getTileIds().subList(2, 5);
+    swapFiles(inputIds, writeSegment(compacted, 0, 1), writeSegment(compacted, 2, 3));
+    cluster.storageNodes.getFirst().tiles.add(inputIds.getFirst());
+
+    restoreBackup(backup);
+    String message = awaitRefusal(0);
+    assertTrue(message.contains("--delete-tiles 4 "), message);
+    assertTrue(message.contains("3 in segments (3 of dataset \"swath\"); 1 in files"), message);
+    enableCollection(4);
+    assertEquals(Set.copyOf(getTileIds().subList(0, 2)), cluster.getStoredBlobIds());
+  }
+
+  @Test
+  void damagedSegmentIsSalvagedBeforeItsAdoption() throws IOException {
+    byte[] backup = captureCatalog();
+    long west = writeSegment(tiles, 0, 1);
+    long east = writeSegment(tiles, 2, 3);
+    swapFiles(getTileIds(), west, east);
+    damagedIds.add(west);
+    for (FakeNode node : cluster.storageNodes) {
+      node.tiles.remove(east);
+      node.quarantinedTiles.add(east);
+    }
+
+    restoreBackup(backup);
+    tiles.forEach(tile -> assertEquals(Set.of(west, east), getFileIds(tile)));
+  }
+
+  @Test
+  void collectionStaysOffWhileAnUnreadableFileCanHoldALostTile() throws IOException {
+    byte[] backup = captureCatalog();
+    long segmentId = writeSegment(tiles, 0, 1, 2, 3);
+    swapFiles(getTileIds(), segmentId);
+    damagedIds.add(segmentId);
+    isSalvagePossible = false;
+
+    restoreBackup(backup);
+    String message = awaitRefusal(1);
+    assertTrue(message.startsWith("2 tiles (2 of dataset \"swath\"), such as \"a\","), message);
+    assertFalse(cluster.catalog.isCollectionEnabled());
+  }
+
+  @Test
+  void collectionStaysOffUntilTheTilesThatLackAChunkAreDeleted() throws IOException {
+    byte[] backup = captureCatalog();
+    long east = writeSegment(tiles, 2, 3);
+    swapFiles(getTileIds(), writeSegment(tiles, 0, 1), east);
+    cluster.storageNodes.forEach(node -> node.tiles.remove(east));
+
+    restoreBackup(backup);
+    for (TileRecord tile : tiles) {
+      String message = awaitRefusal(1);
+      assertTrue(message.contains("such as \"" + tile.getTileId() + "\""), message);
+      DeleteTile.Builder deletion =
+          DeleteTile.newBuilder().setDataset(tile.getDataset()).setTileId(tile.getTileId());
+      cluster.await(
+          cluster.getLeader().term().submit(Command.newBuilder().setDeleteTile(deletion)));
+    }
+    String message = awaitRefusal(0);
+    assertTrue(message.contains("2 deleted or replaced tiles without a replica"), message);
+    enableCollection(2);
+  }
+
+  @Test
+  void rewrittenSegmentWithALaterTileStaysForTheConfirmationsDelay() throws IOException {
+    byte[] backup = captureCatalog();
+    ingestTile("later");
+    long segmentId = writeSegment(tiles, 0, 1, 2, 3);
+    swapFiles(getTileIds(), segmentId);
+    restoreBackup(backup);
+    cluster.loop.runFor(COLLECTION_MILLIS);
+    cluster.await(cluster.getLeader().replication().enableCollection(1));
+
+    long rewrittenId = writeSegment(tiles.subList(0, 2), 0, 1, 2, 3);
+    submitSwap(List.of(segmentId), rewrittenId);
+    cluster.loop.runFor(TestCluster.UPLOAD_TIMEOUT_MILLIS - 5_000);
+    assertTrue(cluster.catalog.findTile(segmentId).isEmpty());
+    cluster.storageNodes.forEach(node -> assertTrue(node.tiles.contains(segmentId)));
+    cluster.loop.runFor(COLLECTION_MILLIS);
+    assertEquals(Set.of(rewrittenId), cluster.getStoredBlobIds());
+  }
+
+  @Test
+  void adoptedTilesOfAnEarlierReleaseAreClassified() throws IOException {
+    byte[] backup = captureCatalog();
+    swapFiles(getTileIds(), writeSegment(tiles, 0, 1), writeSegment(tiles, 2, 3));
+    assertEquals(List.of(TestCluster.DATASET), cluster.catalog.findUnclassifiedDatasets());
+
+    restoreBackup(backup);
+    cluster.loop.runFor(30_000);
+    assertEquals(List.of(), cluster.catalog.findUnclassifiedDatasets());
+  }
+
+  @Test
+  void nodeThatWasRetiredBeforeTheCompactionIsRemovedWithoutForce() throws IOException {
+    byte[] backup = captureCatalog();
+    FakeNode retired = cluster.storageNodes.getFirst();
+    retired.kill();
+    startNode(cluster.addStorageNode("host-2"));
+    cluster.loop.runFor(30_000);
+    retired.tiles.clear();
+    swapFiles(getTileIds(), writeSegment(tiles, 0, 1, 2, 3));
+
+    restoreBackup(backup);
+    cluster.loop.runFor(30_000);
+    cluster.await(cluster.getLeader().replication().removeNode(cluster.getMember(retired), false));
+    assertEquals(0, cluster.countUnderReplicatedTiles());
+    enableCollection(0);
+  }
+
   static byte[] encodeTile() {
     Shape shape = Shape.ofRows(SIDE, SIDE);
     double[] axis = IntStream.range(0, SIDE).mapToDouble(index -> 0.01 * index).toArray();
@@ -238,7 +383,7 @@ class SegmentAdoptionTest {
         .bytes();
   }
 
-  private void ingestTile(String tileId) {
+  void ingestTile(String tileId) {
     TileUpload upload = cluster.createUpload(tileId, "00");
     CommitUploadRequest request =
         cluster.writeCopies(upload, cluster.await(cluster.placeTile(upload)));
@@ -250,12 +395,12 @@ class SegmentAdoptionTest {
     tiles.add(cluster.getLiveTiles().getLast());
   }
 
-  private List<Long> getTileIds() {
+  List<Long> getTileIds() {
     return tiles.stream().map(TileRecord::getBlobId).toList();
   }
 
   /** Stores a segment with the given chunks of each member, and returns its blob id. */
-  private long writeSegment(List<TileRecord> members, int... chunkNumbers) {
+  long writeSegment(List<TileRecord> members, int... chunkNumbers) {
     TileUpload unused = cluster.createUpload("segment", "00");
     CommitUploadRequest file =
         cluster.writeCopies(unused, cluster.await(cluster.placeTile(unused)));
@@ -263,7 +408,12 @@ class SegmentAdoptionTest {
     IntStream.of(chunkNumbers).forEach(chunks::set);
     SegmentWriter writer =
         new SegmentWriter(
-            new Origin(TestCluster.DATASET, file.getBlobId(), 0, 1, List.of()),
+            new Origin(
+                TestCluster.DATASET,
+                file.getBlobId(),
+                0,
+                1,
+                members.stream().map(TileRecord::getBlobId).toList()),
             members.stream()
                 .map(tile -> Member.ofTile(tile.getTileId(), tile.getVersion(), "00", TILE_INDEX))
                 .map(
@@ -293,37 +443,79 @@ class SegmentAdoptionTest {
     return file.getBlobId();
   }
 
-  private void swapFiles(List<Long> inputIds, Long... outputIds) {
+  void swapFiles(List<Long> inputIds, Long... outputIds) {
+    submitSwap(inputIds, outputIds);
+    cluster.loop.runUntil(
+        () -> inputIds.stream().noneMatch(cluster.getStoredBlobIds()::contains), 2_000);
+  }
+
+  void submitSwap(List<Long> inputIds, Long... outputIds) {
     SwapFiles.Builder swap =
         SwapFiles.newBuilder().setDataset(TestCluster.DATASET).addAllInputBlobIds(inputIds);
     List.of(outputIds).forEach(blobId -> swap.addOutputs(outputsByBlobId.get(blobId)));
     cluster.await(cluster.getLeader().term().submit(Command.newBuilder().setSwapFiles(swap)));
-    cluster.loop.runUntil(
-        () -> inputIds.stream().noneMatch(cluster.getStoredBlobIds()::contains), 2_000);
   }
 
   private CompletableFuture<Envelope<ReadBlobsResponse>> readRange(ReadBlobsRequest request) {
     return FakeNode.readRange(
         areReadsFailing ? request.toBuilder().setLengths(0, 0).build() : request,
-        contentsByBlobId.get(request.getIds(0)));
+        getContent(request.getIds(0)));
   }
 
-  private byte[] captureCatalog() throws IOException {
+  private byte[] getContent(long blobId) {
+    byte[] content = contentsByBlobId.get(blobId).clone();
+    content[60] ^= (byte) (damagedIds.contains(blobId) ? 1 : 0);
+    return content;
+  }
+
+  void startNode(FakeNode node) {
+    Transport transport = node.start();
+    transport.register(BlobMethods.READ_BLOBS, request -> readRange(request.message()));
+    transport.register(
+        BlobMethods.SALVAGE_BLOB,
+        cluster.loop,
+        request -> {
+          if (!isSalvagePossible) {
+            throw new KelvinException(ErrorCode.DATA_UNAVAILABLE, "no file has an intact index");
+          }
+          damagedIds.remove(request.getBlob().getId());
+          node.quarantinedTiles.remove(request.getBlob().getId());
+          addFile(node, request.getBlob().getId());
+          return CompletableFuture.completedFuture(
+              SalvageBlobResponse.newBuilder().setCopy(node.toCopy()).build());
+        });
+  }
+
+  void addFile(FakeNode node, long blobId) {
+    node.tiles.add(blobId);
+    SwapFiles.Output output = outputsByBlobId.get(blobId);
+    if (output != null) {
+      node.wrongHeaders.put(
+          blobId, StatBlobResponse.newBuilder().setLength(output.getContent().getLength()).build());
+    }
+  }
+
+  String awaitRefusal(int deletedCount) {
+    return cluster.awaitFailure(
+        ErrorCode.CONFLICT, cluster.getLeader().replication().enableCollection(deletedCount));
+  }
+
+  byte[] captureCatalog() throws IOException {
     return cluster.catalog.captureSnapshot().openStream().readAllBytes();
   }
 
-  private void restoreBackup(byte[] backup) throws IOException {
+  void restoreBackup(byte[] backup) throws IOException {
     cluster.restoreBackup(backup, directory);
     cluster.loop.runFor(10_000);
   }
 
-  private void enableCollection(int deletedCount) {
+  void enableCollection(int deletedCount) {
     cluster.await(cluster.getLeader().replication().enableCollection(deletedCount));
     cluster.loop.runFor(COLLECTION_MILLIS);
     assertEquals(List.of(), cluster.unsafeDeletions);
   }
 
-  private Set<Long> getFileIds(TileRecord tile) {
+  Set<Long> getFileIds(TileRecord tile) {
     return cluster.catalog.listFilesOf(tile).stream()
         .map(TileRecord::getBlobId)
         .collect(Collectors.toSet());

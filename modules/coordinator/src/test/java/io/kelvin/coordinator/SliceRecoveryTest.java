@@ -127,6 +127,13 @@ class SliceRecoveryTest {
   }
 
   @Test
+  void readerKeepsWaitingForARecomputationInAnotherLayout() {
+    query.shape = query.shape.toBuilder().setRecomputationHash(7).build();
+    assertEquals(List.of(repeatedPoll.getLostResult()), fetchLostSlices());
+    assertEquals(repeatedPoll.getLostResult(), pollLeader(firstPoll).getLostResult());
+  }
+
+  @Test
   void restoredTileEndsTheFailureOfARecomputationAtOnce() {
     cluster.await(cluster.uploadTile(cluster.createUpload("lost", "01")));
     for (FakeNode node : cluster.storageNodes) {

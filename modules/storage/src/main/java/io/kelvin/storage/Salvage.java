@@ -3,6 +3,7 @@ package io.kelvin.storage;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.format.SegmentParity;
+import io.kelvin.format.TileIndex;
 import io.kelvin.protocol.BlobHeader;
 import io.kelvin.protocol.proto.BlobFileKind;
 import io.kelvin.protocol.proto.SalvageBlobRequest;
@@ -12,10 +13,13 @@ import io.kelvin.storage.BlockRecovery.Outcome;
 import io.kelvin.transport.Failures;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,10 +36,10 @@ final class Salvage {
           BlobFileKind.BLOB_FILE_KIND_STORED);
 
   private final BlobContext context;
-  private final SalvageBlobRequest request;
   private final BlobKey key;
   private final BlobFormat format;
   private final List<SalvageSource> sources = new ArrayList<>();
+  private SalvageBlobRequest request;
   private boolean hasUnreachableSource;
   private long lostBytes;
 
@@ -51,7 +55,7 @@ final class Salvage {
 
   CompletableFuture<SalvageBlobResponse> run() {
     return findSources()
-        .thenCompose(_ -> recoverIndex())
+        .thenCompose(_ -> request.getLength() == 0 ? recoverUnknownBlob() : recoverIndex())
         .thenApply(
             _ ->
                 SalvageBlobResponse.newBuilder()
@@ -98,7 +102,78 @@ final class Salvage {
     return sources;
   }
 
-  private CompletableFuture<?> recoverIndex() {
+  private CompletableFuture<Void> recoverIndex() {
+    return tryAssembleBlob()
+        .thenCompose(
+            hasIndex -> hasIndex ? CompletableFuture.completedFuture(null) : preserveFile());
+  }
+
+  /**
+   * Takes the length from an intact header, or else from this node's file. Tries the index length
+   * that each source states, with and without its parity; the index's checksum decides.
+   */
+  private CompletableFuture<Void> recoverUnknownBlob() {
+    long length =
+        streamIntactHeaders()
+            .map(BlobHeader::contentLength)
+            .findFirst()
+            .orElseGet(
+                () ->
+                    Math.max(
+                        context.store().getStoredLength(key),
+                        context.store().getQuarantinedLength(key)));
+    ParityRecovery parity = createParityRecovery(SegmentParity.findLayout(length));
+    Set<Integer> triedLengths = new HashSet<>();
+    return AsyncLoop.runUntilTrue(
+            (parity == null ? 1 : 2) * sources.size(),
+            step ->
+                readIndexLength(step % sources.size(), step < sources.size() ? null : parity)
+                    .thenCompose(
+                        indexLength -> {
+                          if (indexLength <= 0
+                              || indexLength > length
+                              || !triedLengths.add(indexLength)) {
+                            return CompletableFuture.completedFuture(false);
+                          }
+                          request =
+                              request.toBuilder()
+                                  .setLength(length)
+                                  .setIndexLength(indexLength)
+                                  .build();
+                          return tryAssembleBlob();
+                        }))
+        .thenAccept(
+            hasIndex -> {
+              if (!hasIndex) {
+                throw new KelvinException(
+                    ErrorCode.DATA_UNAVAILABLE, "no file of " + key + " has an intact index");
+              }
+            });
+  }
+
+  /** Returns 0 if the source's first bytes are no index's. */
+  private CompletableFuture<Integer> readIndexLength(int source, @Nullable ParityRecovery parity) {
+    byte[] prefix = new byte[TileIndex.PREFIX_LENGTH];
+    return sources
+        .get(source)
+        .readRange(0, prefix.length, (index, run) -> run.get(0, prefix, index, run.limit()))
+        .thenCompose(
+            _ ->
+                parity == null
+                    ? CompletableFuture.completedFuture(null)
+                    : parity.repairRange(source, 0, prefix))
+        .thenApply(
+            _ -> {
+              try {
+                return TileIndex.getIndexLength(ByteBuffer.wrap(prefix));
+              } catch (KelvinException _) {
+                return 0;
+              }
+            });
+  }
+
+  /** Returns false, and writes nothing, if the index is lost. */
+  private CompletableFuture<Boolean> tryAssembleBlob() {
     // Without its index, a tile cannot be told from a segment; its pages then fail their checksums.
     ParityRecovery parity = createParityRecovery(SegmentParity.findLayout(request.getLength()));
     BlockRecovery index =
@@ -114,8 +189,16 @@ final class Salvage {
         .thenCompose(
             outcome -> {
               hasChanges = outcome == Outcome.RECOVERED;
-              return isLost(outcome) ? preserveFile() : assembleBlob(index.getBytes());
+              return isLost(outcome)
+                  ? CompletableFuture.completedFuture(false)
+                  : assembleBlob(index.getBytes()).thenApply(_ -> true);
             });
+  }
+
+  private Stream<BlobHeader> streamIntactHeaders() {
+    return sources.stream()
+        .map(source -> BlobHeader.parse(key.toMessage(), source.getHeader()))
+        .filter(Objects::nonNull);
   }
 
   private @Nullable ParityRecovery createParityRecovery(@Nullable SegmentParity layout) {
@@ -128,11 +211,7 @@ final class Salvage {
     if (derived == null || derived.contentLength() != request.getLength()) {
       return false;
     }
-    List<BlobHeader> intactHeaders =
-        sources.stream()
-            .map(source -> BlobHeader.parse(key.toMessage(), source.getHeader()))
-            .filter(Objects::nonNull)
-            .toList();
+    List<BlobHeader> intactHeaders = streamIntactHeaders().toList();
     return intactHeaders.isEmpty()
         ? sources.stream().noneMatch(source -> derived.isContentOfOtherBlob(source.getHeader()))
         : intactHeaders.contains(derived);

@@ -89,7 +89,8 @@ final class SalvageService {
           "the salvage of %s has no source, or an invalid index_length of %d"
               .formatted(key, indexLength));
     }
-    long byteCount = WORKING_BYTES + indexLength;
+    long byteCount =
+        WORKING_BYTES + (request.getLength() == 0 ? TileIndex.MAX_INDEX_BYTES : indexLength);
     return copier.enqueueTransfer(
         key,
         condition ->

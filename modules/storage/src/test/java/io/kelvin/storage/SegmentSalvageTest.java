@@ -5,8 +5,11 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.KelvinException;
 import io.kelvin.format.SegmentDescription;
 import io.kelvin.format.SegmentInput;
 import io.kelvin.format.SegmentParity;
@@ -25,6 +28,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -125,6 +129,31 @@ class SegmentSalvageTest {
     assertNull(first.store.getInfo(KEY));
   }
 
+  @Test
+  void segmentThatTheCatalogLacksIsRebuiltWithoutItsLengths() throws IOException {
+    int indexLengthOffset = BlobHeader.LENGTH + 8;
+    for (byte[] damaged :
+        List.of(
+            overwriteRange(FILE, BlobHeader.LENGTH + 60, 1),
+            overwriteRange(FILE, indexLengthOffset, 1),
+            overwriteRange(FILE, 0, 512),
+            Arrays.copyOf(FILE, BlobHeader.LENGTH + PARITY.bodyLength()))) {
+      addDamagedFile(first, damaged);
+      assertEquals(0, salvageSegment(0, 0));
+      assertArrayEquals(FILE, Files.readAllBytes(first.listFiles("tiles").getFirst()));
+    }
+  }
+
+  @Test
+  void unknownSegmentWhoseIndexIsLostStaysAsItIs() throws IOException {
+    byte[] damaged = overwriteRange(FILE, 0, 2 * ROW_LENGTH);
+    addDamagedFile(first, damaged);
+    CompletionException failure =
+        assertThrows(CompletionException.class, () -> salvageSegment(0, 0));
+    assertEquals(ErrorCode.DATA_UNAVAILABLE, KelvinException.from(failure).getCode());
+    assertArrayEquals(damaged, Files.readAllBytes(first.listFiles("corrupt").getFirst()));
+  }
+
   private void assertRestored() throws IOException {
     assertEquals(0, salvageSegment());
     assertArrayEquals(FILE, Files.readAllBytes(first.listFiles("tiles").getFirst()));
@@ -132,13 +161,17 @@ class SegmentSalvageTest {
 
   /** Returns the number of lost bytes. */
   private long salvageSegment() {
+    return salvageSegment(SEGMENT.length, INDEX.getIndexLength());
+  }
+
+  private long salvageSegment(int length, int indexLength) {
     SalvageBlobRequest request =
         SalvageBlobRequest.newBuilder()
             .setBlob(KEY.toMessage())
             .addSourceAddresses(first.getAddress())
             .addSourceAddresses(second.getAddress())
-            .setLength(SEGMENT.length)
-            .setIndexLength(INDEX.getIndexLength())
+            .setLength(length)
+            .setIndexLength(indexLength)
             .build();
     return first.call(first, BlobMethods.SALVAGE_BLOB, request).join().getLostBytes();
   }

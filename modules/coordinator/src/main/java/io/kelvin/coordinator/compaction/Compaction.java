@@ -133,7 +133,10 @@ public final class Compaction {
   }
 
   private void handleLostSegments(String dataset) {
-    getCompactor(dataset).rebuildLostSegments();
+    // From that level on, the tiles move back to the inputs, which an ordinary pass then compacts.
+    if (term.getCatalog().getFeatureLevel() < FeatureLevels.TILE_MOVES) {
+      getCompactor(dataset).rebuildLostSegments();
+    }
     if (new SwapHealth(term, context.replicaSets(), dataset).hasUnrecoverableSegment()) {
       List.copyOf(compactorsByDataset.values())
           .forEach(compactor -> compactor.failWaitingPass(dataset));

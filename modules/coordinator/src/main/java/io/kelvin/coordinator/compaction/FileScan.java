@@ -121,6 +121,9 @@ final class FileScan {
     for (SegmentRecord segment : page.segments()) {
       InputFile file = InputFile.of(segment);
       TileRecord record = term.getCatalog().findTile(file.blobId()).orElseThrow();
+      if (file.hasPurgedMembers() && term.getCatalog().hasUnconfirmedTiles(file.blobId())) {
+        continue;
+      }
       if (isUsable(record)) {
         files.add(file);
       } else if (file.hasPurgedMembers()) {

@@ -1,8 +1,11 @@
 package io.kelvin.coordinator.query;
 
+import io.kelvin.catalog.Catalog;
 import io.kelvin.coordinator.admission.Admission;
 import io.kelvin.coordinator.term.LayoutPins;
+import io.kelvin.protocol.FeatureLevels;
 import io.kelvin.protocol.QueryIds;
+import io.kelvin.protocol.QuerySpecs;
 import io.kelvin.protocol.proto.BlobCopy;
 import io.kelvin.protocol.proto.QueryPhase;
 import io.kelvin.protocol.proto.QueryRecord;
@@ -28,14 +31,16 @@ final class ActiveQuery {
     }
   }
 
-  final QuerySpec spec;
+  /** The record's, with the layout version of {@link #layoutPin} if there is one. */
+  QuerySpec spec;
+
   final SliceLog slices = new SliceLog();
 
   /** The query has succeeded, and runs again for the slices that it has lost since. */
   final boolean isRecomputation;
 
-  /** The layout of a recomputation. That of any other query is pinned by its record. */
-  final LayoutPins.@Nullable Pin layoutPin;
+  /** The layout of a recomputation, or of a query whose record's layout has ended. */
+  LayoutPins.@Nullable Pin layoutPin;
 
   final long acceptEpochMillis;
   final int timeoutSeconds;
@@ -87,6 +92,9 @@ final class ActiveQuery {
 
   /** On the failure detector's clock: the present driver's start. */
   long driverStartMillis;
+
+  /** On the failure detector's clock: that start, or the last change of {@link #progress}. */
+  long lastAdvanceMillis;
 
   final Map<String, MemoryFailures.Presence> presenceByNode = new HashMap<>();
 
@@ -145,6 +153,7 @@ final class ActiveQuery {
         layoutPin == null
             ? record.getSpec()
             : record.getSpec().toBuilder().setLayoutVersion(layoutPin.getLayoutVersion()).build();
+    lastAdvanceMillis = reportMillis;
     isRecomputation = record.getPhase() == QueryPhase.QUERY_PHASE_SUCCEEDED;
     acceptEpochMillis = record.getAcceptTimeMillis();
     timeoutSeconds = record.getTimeoutSeconds();
@@ -158,6 +167,21 @@ final class ActiveQuery {
     slices.setShape(record.getShape());
     slices.putSlices(record.getSlicesList());
     checkpointedSequence = slices.getLastSequence();
+  }
+
+  /** Returns whether tiles have moved to other files, so that its layout cannot be listed. */
+  boolean hasEndedLayout(Catalog catalog) {
+    return catalog.getFeatureLevel() >= FeatureLevels.SEGMENTS
+        && spec.getLayoutVersion() < catalog.getOldestLayoutVersion(QuerySpecs.getDataset(spec));
+  }
+
+  /** Takes effect for the next driver, whose plan then differs from the earlier ones. */
+  void pinPresentLayout(LayoutPins pins) {
+    if (layoutPin != null) {
+      layoutPin.close();
+    }
+    layoutPin = pins.pinLayout(QuerySpecs.getDataset(spec));
+    spec = spec.toBuilder().setLayoutVersion(layoutPin.getLayoutVersion()).build();
   }
 
   long getId() {

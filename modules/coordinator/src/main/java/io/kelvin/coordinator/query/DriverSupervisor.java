@@ -203,6 +203,18 @@ final class DriverSupervisor {
     }
   }
 
+  /**
+   * Replaces a driver that cannot advance, if the files of its layout have been replaced. Returns
+   * false if they have not.
+   */
+  boolean tryRestartInPresentLayout(ActiveQuery query) {
+    boolean hasEndedLayout = query.hasEndedLayout(term.getCatalog());
+    if (hasEndedLayout) {
+      replaceDriver(query, "tiles of its dataset have moved to other files", false);
+    }
+    return hasEndedLayout;
+  }
+
   /** Returns whether a query whose reservation was refused is to wait for a larger node. */
   boolean tryWaitForLargerExecutor(ActiveQuery query, long floorBytes) {
     List<Node> fittingNodes =
@@ -463,6 +475,10 @@ final class DriverSupervisor {
     query.awaitsIdenticalQuery = false;
     query.lastReportMillis = membership.getDetector().getObservedMillis();
     query.driverStartMillis = query.lastReportMillis;
+    query.lastAdvanceMillis = query.lastReportMillis;
+    if (query.hasEndedLayout(term.getCatalog())) {
+      query.pinPresentLayout(term.getLayoutPins());
+    }
     startDriver(query, silentNodeId);
   }
 }

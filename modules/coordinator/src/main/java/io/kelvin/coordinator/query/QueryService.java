@@ -43,6 +43,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -56,6 +57,15 @@ public final class QueryService {
 
   /** The time that a driver gets to find a new leader, beyond its silence timeout. */
   private static final long FAILOVER_GRACE_MILLIS = 1_500;
+
+  /** A driver that has listed an ended layout may go on, unless it stalls for this long. */
+  private static final long LAYOUT_STALL_MILLIS = 3_000;
+
+  /** The errors of a driver whose layout has ended: it cannot be listed, or its files are lost. */
+  private static final Set<String> LAYOUT_ERROR_CODES =
+      Stream.of(ErrorCode.CONFLICT, ErrorCode.DATA_UNAVAILABLE, ErrorCode.CORRUPT_DATA)
+          .map(ErrorCode::getWireName)
+          .collect(Collectors.toUnmodifiableSet());
 
   private final LeaderTerm term;
   private final Membership membership;
@@ -278,10 +288,17 @@ public final class QueryService {
     }
     query.recordPresence(query.driver.getNodeId(), term.getMillis());
     report.getJoinedNodeIdsList().forEach(nodeId -> query.recordPresence(nodeId, term.getMillis()));
+    double previousProgress = query.progress;
     query.applyReport(report);
     recovery.verifyPacks(query.getId(), report.getShape(), report.getFinishedSlicesList());
     if (report.getNeedsLargerNode()) {
       drivers.requireLargerNode(query);
+    }
+    if (query.progress != previousProgress) {
+      query.lastAdvanceMillis = getObservedMillis();
+    } else if (query.hasBeenGranted
+        && getObservedMillis() - query.lastAdvanceMillis > LAYOUT_STALL_MILLIS) {
+      drivers.tryRestartInPresentLayout(query);
     }
     return CompletableFuture.completedFuture(
         ReportProgressResponse.newBuilder()
@@ -307,6 +324,9 @@ public final class QueryService {
               .filter(record -> record.getPhase() != QueryPhase.QUERY_PHASE_ACTIVE)
               .isPresent();
       commit = commitEnd(hasEnded ? request.toBuilder().clearSlices().build() : request, false);
+    } else if (LAYOUT_ERROR_CODES.contains(request.getErrorCode())
+        && drivers.tryRestartInPresentLayout(query)) {
+      commit = CompletableFuture.completedFuture(null);
     } else {
       // A driver repeats the call if the commits of a large result outlast its timeout.
       if (query.finishCommit == null || query.finishCommit.isDone()) {

@@ -36,11 +36,13 @@ final class SliceLog {
 
   /** Sets the shape; one with a new plan hash discards the slices. */
   void setShape(PlanShape newShape) {
-    if (!newShape.equals(shape)) {
-      shape = newShape;
+    if (newShape.getPlanHash() != shape.getPlanHash()) {
       slicesBySequence.clear();
       sequencesBySlice.clear();
       lostSlices.clear();
+    }
+    if (!newShape.equals(shape)) {
+      shape = newShape;
       lastSequence++;
     }
   }

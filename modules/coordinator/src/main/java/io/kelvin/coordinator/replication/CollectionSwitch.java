@@ -2,18 +2,21 @@ package io.kelvin.coordinator.replication;
 
 import io.kelvin.coordinator.membership.Membership;
 import io.kelvin.coordinator.membership.Node;
+import io.kelvin.coordinator.replication.CollectionAudit.TileCounts;
 import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.core.ErrorCode;
+import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
-import io.kelvin.protocol.proto.BlobKind;
+import io.kelvin.protocol.proto.BlobCopy;
 import io.kelvin.protocol.proto.Command;
 import io.kelvin.protocol.proto.EnableCollection;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.NavigableSet;
+import java.util.Map;
 import java.util.Objects;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,29 +27,39 @@ final class CollectionSwitch {
   /** A file with a higher id is left alone, so that it cannot exhaust the blob ids. */
   private static final long MAX_COLLECTED_BLOB_ID = Long.MAX_VALUE - (1L << 60);
 
+  private static final int MAX_NAMED_DATASET_COUNT = 10;
+
   private final LeaderTerm term;
   private final Membership membership;
+  private final ReplicaSets replicaSets;
   private final BlobIdAllocator blobIds;
   private final BlobClient blobs;
   private final SegmentAdoption adoption;
 
+  /** An audit reads every unknown file, so a repeated request joins one of the same nodes. */
+  private @Nullable CompletableFuture<CollectionAudit> audit;
+
+  private List<BlobCopy> auditedNodes = List.of();
+
   CollectionSwitch(
       LeaderTerm term,
       Membership membership,
+      ReplicaSets replicaSets,
       BlobIdAllocator blobIds,
       BlobClient blobs,
       SegmentAdoption adoption) {
     this.adoption = adoption;
     this.term = term;
     this.membership = membership;
+    this.replicaSets = replicaSets;
     this.blobIds = blobIds;
     this.blobs = blobs;
   }
 
   /**
-   * First adopts the segments that lost tiles need. Fails with CONFLICT unless every storage node
-   * is live, and the number of unknown tiles on them that may have been acknowledged is 0 or {@code
-   * confirmedTileCount}.
+   * First adopts the segments that tiles need. Fails unless every storage node is live, no unknown
+   * file can have a tile that lacks replicas, and the number of tiles that would be deleted is 0 or
+   * {@code confirmedTileCount}.
    */
   CompletableFuture<?> enableCollection(long confirmedTileCount) {
     List<Node> nodes = membership.getNodes(Node::isStorage);
@@ -60,52 +73,98 @@ final class CollectionSwitch {
     EnableCollection.Builder command =
         EnableCollection.newBuilder()
             .setLastConfirmedNodeNumber(nodes.stream().mapToInt(Node::getNumber).max().orElse(0));
-    NavigableSet<Long> unknownIds = new TreeSet<>();
-    return adoption
-        .adoptSegments()
+    List<BlobCopy> copies = nodes.stream().map(Node::toCopy).toList();
+    if (audit == null || audit.isDone() || !auditedNodes.equals(copies)) {
+      auditedNodes = copies;
+      audit =
+          adoption
+              .adoptSegments()
+              .thenCompose(
+                  _ ->
+                      new CollectionAudit(term, replicaSets, new UnknownFiles(term, blobs))
+                          .auditNodes(nodes));
+    }
+    return audit
         .thenCompose(
-            _ ->
-                CompletableFuture.allOf(
-                    nodes.stream()
-                        .map(node -> listUnknownTiles(node, unknownIds))
-                        .toArray(CompletableFuture[]::new)))
-        .thenCompose(_ -> confirmDeletion(unknownIds, confirmedTileCount))
+            result -> {
+              checkRetainedTiles(result);
+              return confirmDeletion(result, confirmedTileCount);
+            })
         .thenCompose(_ -> term.submit(Command.newBuilder().setEnableCollection(command)));
   }
 
-  private CompletableFuture<Void> listUnknownTiles(Node node, NavigableSet<Long> unknownIds) {
-    return blobs.listBlobs(
-        node.getInfo(),
-        BlobKind.BLOB_KIND_TILE,
-        page -> {
-          Stream.concat(page.getIdsList().stream(), page.getDamagedIdsList().stream())
-              .filter(blobId -> term.getCatalog().needsConfirmation(blobId, node.getNumber()))
-              .forEach(unknownIds::add);
-          return CompletableFuture.completedFuture(null);
-        });
+  private void checkRetainedTiles(CollectionAudit result) {
+    if (result.lostTiles.getTileCount() > 0) {
+      throw new KelvinException(
+          ErrorCode.CONFLICT,
+          ("%s have no live replica, and files that the catalog does not know may hold parts of"
+                  + " them. Start every storage node, also those that were added after the backup,"
+                  + " or ingest their files again, or delete them")
+              .formatted(describeRetainedTiles(result.lostTiles)));
+    }
+    if (result.underReplicatedTiles.getTileCount() > 0) {
+      throw new KelvinException(
+          ErrorCode.UNAVAILABLE,
+          ("%s have fewer than %d replicas, and files that the catalog does not know may hold"
+                  + " them. Wait for repair, or add a storage node or disk space")
+              .formatted(
+                  describeRetainedTiles(result.underReplicatedTiles),
+                  term.getOptions().replicaCount()));
+    }
   }
 
-  private CompletableFuture<Void> confirmDeletion(
-      NavigableSet<Long> unknownIds, long confirmedTileCount) {
-    long unknownCount =
-        unknownIds.size()
-            + (term.getCatalog().isCollectionEnabled()
-                ? 0
-                : term.getCatalog().countMembersLostInRestore());
-    if (unknownCount == 0) {
-      return CompletableFuture.completedFuture(null);
-    }
-    if (confirmedTileCount != unknownCount) {
+  private CompletableFuture<Void> confirmDeletion(CollectionAudit result, long confirmedTileCount) {
+    Map<String, Long> countsByKind = new LinkedHashMap<>();
+    countsByKind.put(
+        "in segments (" + describeDatasets(result.unknownMembers) + ")",
+        result.unknownMembers.getTileCount());
+    countsByKind.put("in files of their own, which name no dataset", result.countTileFiles());
+    countsByKind.put(
+        "unreadable files, each of which can be a segment of many tiles",
+        result.getUnreadableFileCount());
+    countsByKind.put(
+        "deleted or replaced tiles without a replica, which earlier snapshots need ("
+            + describeDatasets(result.lostEndedTiles)
+            + ")",
+        result.lostEndedTiles.getTileCount());
+    countsByKind.values().removeIf(count -> count == 0);
+    long tileCount = countsByKind.values().stream().mapToLong(Long::longValue).sum();
+    String kinds =
+        countsByKind.entrySet().stream()
+            .map(entry -> entry.getValue() + " " + entry.getKey())
+            .collect(Collectors.joining("; "));
+    if (tileCount > 0 && confirmedTileCount != tileCount) {
       throw new KelvinException(
           ErrorCode.CONFLICT,
           ("collection would delete %1$d tiles that the catalog does not know, and that may have"
-                  + " been acknowledged after its backup. Ingest their files again, or restore a"
+                  + " been acknowledged after its backup: %2$s. Ingest their files again, or restore a"
                   + " later backup. To delete them, pass --delete-tiles %1$d (in HTTP,"
                   + " delete_tile_count=%1$d)")
-              .formatted(unknownCount));
+              .formatted(tileCount, kinds));
     }
-    LOG.warn("an operator has confirmed the deletion of {} unknown tiles", unknownCount);
+    if (tileCount > 0) {
+      LOG.warn("an operator has confirmed the deletion of {} unknown tiles: {}", tileCount, kinds);
+    } else if (result.unconfirmedIds.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
     return blobIds.reserveRange(
-        Objects.requireNonNullElse(unknownIds.floor(MAX_COLLECTED_BLOB_ID), 0L) + 1);
+        Objects.requireNonNullElse(result.unconfirmedIds.floor(MAX_COLLECTED_BLOB_ID), 0L) + 1);
+  }
+
+  private static String describeRetainedTiles(TileCounts tiles) {
+    return "%d tiles (%s), such as %s,"
+        .formatted(
+            tiles.getTileCount(),
+            describeDatasets(tiles),
+            Json.describe(tiles.getFirstTile().getTileId()));
+  }
+
+  private static String describeDatasets(TileCounts tiles) {
+    int unnamedCount = tiles.getCountsByDataset().size() - MAX_NAMED_DATASET_COUNT;
+    return tiles.getCountsByDataset().entrySet().stream()
+            .limit(MAX_NAMED_DATASET_COUNT)
+            .map(entry -> entry.getValue() + " of dataset " + Json.describe(entry.getKey()))
+            .collect(Collectors.joining(", "))
+        + (unnamedCount > 0 ? " and the rest of %d other datasets".formatted(unnamedCount) : "");
   }
 }

@@ -27,6 +27,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -165,14 +166,17 @@ public final class DeletionGuard {
 
   /**
    * Deletes those of the node's {@code blobIds} that the catalog can never count again. A file of
-   * another generation is identified first, since it can be a segment with retained tiles.
+   * another generation is identified first, since it can be a segment with retained tiles. So is
+   * any file while tiles are lost, since it can be an input of their compaction.
    */
   void collectFiles(Node node, List<Long> blobIds) {
-    deleteUnneededFiles(node.getInfo(), blobIds, catalog::isCollectable);
+    boolean hasLostTiles = !blobIds.isEmpty() && hasLostCompactedTiles();
+    Predicate<Long> isUnneeded = blobId -> !hasLostTiles && catalog.isCollectable(blobId);
+    deleteUnneededFiles(node.getInfo(), blobIds, isUnneeded);
     Set<Long> pendingIds = pendingIdsByNode.computeIfAbsent(node, _ -> new HashSet<>());
     List<Long> unknownIds =
         blobIds.stream()
-            .filter(blobId -> !catalog.isCollectable(blobId) && !pendingIds.contains(blobId))
+            .filter(blobId -> !isUnneeded.test(blobId) && !pendingIds.contains(blobId))
             .distinct()
             .toList();
     pendingIds.addAll(unknownIds);
@@ -192,6 +196,12 @@ public final class DeletionGuard {
   /** Deletes segments that no swap will ever name. The inventory finds what this misses. */
   void deleteAbandonedSegments(NodeInfo node, List<Long> blobIds) {
     blobs.deleteTiles(node, blobIds, "their compaction was abandoned", this::isUnknown);
+  }
+
+  private boolean hasLostCompactedTiles() {
+    return replicaSets.hasUnreadableTiles()
+        && catalog.getDatasetNames().stream()
+            .anyMatch(dataset -> catalog.getFileLayout(dataset).getSegmentCount() > 0);
   }
 
   private boolean recordBackupState(boolean isVerified) {
@@ -270,6 +280,14 @@ public final class DeletionGuard {
     if (!node.isLive()) {
       return CompletableFuture.completedFuture(Optional.empty());
     }
+    TileRecord tile = catalog.findTileByBlobId(blobId).orElse(null);
+    if (tile != null) {
+      return CompletableFuture.completedFuture(
+          Optional.of(
+              catalog.listFilesOf(tile).stream()
+                  .map(TileRecord::getBlobId)
+                  .collect(Collectors.toSet())));
+    }
     return new SegmentReader(term)
         .readCopy(blobId, node)
         .thenCompose(
@@ -299,7 +317,7 @@ public final class DeletionGuard {
         node,
         blobIds,
         "no retained version or pending upload has them",
-        isCollectable.and(this::isUnknown));
+        isCollectable.and(this::isUnknown).and(blobId -> !catalog.isDeletionDelayed(blobId)));
   }
 
   /** Returns whether the catalog neither has a file with this id nor can be about to. */

@@ -3,18 +3,16 @@ package io.kelvin.coordinator.replication;
 import io.kelvin.coordinator.membership.Node;
 import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.core.Backoff;
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.KelvinException;
+import io.kelvin.format.MemberIndex;
 import io.kelvin.format.TileIndex;
-import io.kelvin.protocol.BlobHeader;
-import io.kelvin.protocol.BlobMessages;
-import io.kelvin.protocol.BlobMethods;
 import io.kelvin.protocol.StatsMessages;
-import io.kelvin.protocol.proto.BlobId;
 import io.kelvin.protocol.proto.ClassifyTiles;
 import io.kelvin.protocol.proto.Command;
-import io.kelvin.protocol.proto.ReadBlobsRequest;
 import io.kelvin.protocol.proto.TileRecord;
-import io.kelvin.transport.Payload;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -25,7 +23,6 @@ import java.util.concurrent.CompletableFuture;
  */
 final class LegacyTileClassifier {
   private static final Backoff PASS_BACKOFF = new Backoff(1_000, 300_000);
-  private static final long READ_TIMEOUT_MILLIS = 10_000;
   private static final int PAGE_TILE_COUNT = 256;
   private static final int TARGET_COMMAND_BYTES = 256 * 1024;
 
@@ -69,7 +66,7 @@ final class LegacyTileClassifier {
       batchBytes = 0;
     } else if (!page.isEmpty()) {
       TileRecord tile = page.remove();
-      step = readTile(tile, new ArrayDeque<>(replicaSets.getReplicas(tile, Node::isLive)));
+      step = readTile(tile).thenAccept(index -> addToBatch(tile, index));
     } else if (!datasets.isEmpty()) {
       listPage();
     } else {
@@ -91,38 +88,46 @@ final class LegacyTileClassifier {
     }
   }
 
-  /**
-   * Adds {@code tile} to the batch, from the first of {@code replicas} that has an intact index.
-   */
-  private CompletableFuture<Void> readTile(TileRecord tile, Deque<Node> replicas) {
-    if (replicas.isEmpty()) {
-      return CompletableFuture.completedFuture(null);
+  /** After a restore, an adoption can have put the tile in segments. */
+  private CompletableFuture<TileIndex> readTile(TileRecord tile) {
+    List<TileRecord> files = term.getCatalog().listFilesOf(tile);
+    if (files.size() == 1 && !files.getFirst().getIsSegment()) {
+      return readIndex(files.getFirst());
     }
-    BlobId blob = BlobMessages.createTileId(tile.getBlobId());
-    ReadBlobsRequest request =
-        ReadBlobsRequest.newBuilder()
-            .setKind(blob.getKind())
-            .addIds(tile.getBlobId())
-            .addOffsets(BlobHeader.OFFSET)
-            .addLengths(BlobHeader.LENGTH + tile.getIndexLength())
-            .build();
-    return term.readPayload(
-            replicas.remove().getAddress(), BlobMethods.READ_BLOBS, request, READ_TIMEOUT_MILLIS)
-        .thenAccept(payload -> addToBatch(tile, blob, payload))
-        .exceptionallyCompose(_ -> readTile(tile, replicas));
+    MemberIndex member = new MemberIndex(tile.getVersion());
+    CompletableFuture<Void> reading = CompletableFuture.completedFuture(null);
+    for (TileRecord segment : files) {
+      reading = reading.thenCompose(_ -> readIndex(segment)).thenAccept(member::addSegment);
+    }
+    return reading.thenApply(_ -> member.createIndex());
   }
 
-  private void addToBatch(TileRecord tile, BlobId blob, Payload payload) {
-    try (payload) {
-      ClassifyTiles.Entry.Builder entry =
-          ClassifyTiles.Entry.newBuilder().setBlobId(tile.getBlobId());
-      TileIndex.parseValidated(BlobHeader.getVerifiedContent(blob, payload.getBuffer()))
-          .getSummary()
-          .variables()
-          .forEach(stats -> entry.addVariables(StatsMessages.toMessage(stats)));
-      ClassifyTiles.Entry built = entry.build();
-      batch.addTiles(built);
-      batchBytes += built.getSerializedSize();
+  /** Reads the first replica that has an intact index. */
+  private CompletableFuture<TileIndex> readIndex(TileRecord file) {
+    CompletableFuture<TileIndex> index =
+        CompletableFuture.failedFuture(
+            new KelvinException(
+                ErrorCode.DATA_UNAVAILABLE, file.getTileId() + " has no live replica"));
+    for (Node node : replicaSets.getReplicas(file, Node::isLive)) {
+      index =
+          index.exceptionallyCompose(
+              _ ->
+                  new SegmentReader(term).readIndex(file.getBlobId(), node, file.getIndexLength()));
     }
+    return index;
+  }
+
+  private void addToBatch(TileRecord tile, TileIndex index) {
+    ClassifyTiles.Entry.Builder entry =
+        ClassifyTiles.Entry.newBuilder().setBlobId(tile.getBlobId());
+    // A segment orders the columns of all its members alike.
+    List<String> names = term.getCatalog().listVariableNames(tile.getBlobId());
+    index.getSummary().variables().stream()
+        .filter(stats -> names.contains(stats.name()))
+        .sorted(Comparator.comparingInt(stats -> names.indexOf(stats.name())))
+        .forEach(stats -> entry.addVariables(StatsMessages.toMessage(stats)));
+    ClassifyTiles.Entry built = entry.build();
+    batch.addTiles(built);
+    batchBytes += built.getSerializedSize();
   }
 }

@@ -110,9 +110,10 @@ public final class Replication {
         new CollectionSwitch(
             term,
             membership,
+            replicaSets,
             blobIds,
             blobs,
-            new SegmentAdoption(term, membership, replicaSets, blobs));
+            new SegmentAdoption(term, membership, replicaSets, blobs, copier));
     Collector collector = new Collector(term, blobIds, deletionGuard, resultCollector);
     term.schedulePeriodic(Collector.INTERVAL_MILLIS, collector::collectGarbage);
     term.schedulePeriodic(CHECK_INTERVAL_MILLIS, this::checkReplicas);
@@ -339,12 +340,26 @@ public final class Replication {
    * @param force whether to go on although some of its tiles lack two live replicas elsewhere
    */
   public CompletableFuture<Void> removeNode(Node node, boolean force) {
+    checkDead(node);
+    return force || term.getCatalog().findDatasetsWithRetiredFiles().isEmpty()
+        ? removeDeadNode(node, force)
+        : new RetiredReplicas(term, replicaSets)
+            .removeReplicas(
+                node, createReplicaFilter(node, MIN_REPLICA_COUNT, Permission.COUNT_REPLICA))
+            .thenCompose(_ -> removeDeadNode(node, false));
+  }
+
+  private void checkDead(Node node) {
     if (node.getState() != Node.State.DEAD) {
       membership.checkStatesKnown(node.isStorage());
       throw new KelvinException(
           ErrorCode.CONFLICT,
           "node %s is not dead; drain it and stop its process first".formatted(node.getId()));
     }
+  }
+
+  private CompletableFuture<Void> removeDeadNode(Node node, boolean force) {
+    checkDead(node);
     long dependentCount =
         countTilesWithFewerReplicas(node, MIN_REPLICA_COUNT, Permission.COUNT_REPLICA);
     if (dependentCount > 0 && !force) {

@@ -1,5 +1,6 @@
 package io.kelvin.coordinator.replication;
 
+import io.kelvin.catalog.Catalog;
 import io.kelvin.coordinator.membership.Node;
 import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.core.ErrorCode;
@@ -14,10 +15,10 @@ import io.kelvin.protocol.proto.BlobId;
 import io.kelvin.protocol.proto.BlobKind;
 import io.kelvin.protocol.proto.ReadBlobsRequest;
 import io.kelvin.protocol.proto.SegmentContent;
+import io.kelvin.protocol.proto.TileRecord;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -33,32 +34,21 @@ record SegmentReader(LeaderTerm term) {
   record FoundSegment(
       SegmentContent content, SegmentDescription description, Map<Long, BitSet> chunksByMember) {}
 
-  /**
-   * Returns nothing for a tile's file, or if the description is damaged on all {@code nodes}. Fails
-   * if a node that may have an intact one does not answer.
-   */
-  CompletableFuture<Optional<FoundSegment>> readSegment(long blobId, List<Node> nodes) {
-    if (nodes.isEmpty()) {
-      return CompletableFuture.completedFuture(Optional.empty());
-    }
-    return readCopy(blobId, nodes.getFirst())
-        .exceptionallyCompose(
-            failure ->
-                readSegment(blobId, nodes.subList(1, nodes.size()))
-                    .thenApply(
-                        found -> {
-                          KelvinException error = KelvinException.from(failure);
-                          if (found.isEmpty() && error.getCode() != ErrorCode.CORRUPT_DATA) {
-                            throw error;
-                          }
-                          return found;
-                        }));
+  /** Returns the retained tile that a segment's member is. Another catalog can reuse a version. */
+  static Optional<TileRecord> findMember(
+      Catalog catalog, String dataset, SegmentDescription.Member member) {
+    return catalog
+        .findTileByVersion(dataset, member.version())
+        .filter(
+            tile ->
+                tile.getTileId().equals(member.tileId())
+                    && tile.getContentHash().equals(member.contentHash()));
   }
 
   /** Returns nothing for a tile's file. Fails with CORRUPT_DATA if the description is damaged. */
   CompletableFuture<Optional<FoundSegment>> readCopy(long blobId, Node node) {
     return readPrefix(blobId, node, TileIndex.PREFIX_LENGTH, TileIndex::getIndexLength)
-        .thenCompose(length -> readPrefix(blobId, node, length, TileIndex::parseValidated))
+        .thenCompose(length -> readIndex(blobId, node, length))
         .thenCompose(
             index ->
                 !index.isSegment()
@@ -72,6 +62,10 @@ record SegmentReader(LeaderTerm term) {
                             Optional.of(
                                 describeSegment(
                                     blobId, index, SegmentDescription.parse(index, bytes)))));
+  }
+
+  CompletableFuture<TileIndex> readIndex(long blobId, Node node, int indexLength) {
+    return readPrefix(blobId, node, indexLength, TileIndex::parseValidated);
   }
 
   private static FoundSegment describeSegment(

@@ -6,8 +6,10 @@ import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.BlobMessages;
+import io.kelvin.protocol.proto.AdoptSegments;
 import io.kelvin.protocol.proto.BlobCopy;
 import io.kelvin.protocol.proto.BlobId;
+import io.kelvin.protocol.proto.Command;
 import io.kelvin.protocol.proto.TileRecord;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -133,7 +135,8 @@ final class TileCopier {
 
   /**
    * Records the replicas that an upload has written of a lost tile. An upload carries no fence, so
-   * each node is first asked to copy the tile from itself, which fences and verifies it.
+   * each node is first asked to copy the tile from itself, which fences and verifies it. A
+   * compacted tile moves to that file.
    */
   CompletableFuture<Void> recordUploadedCopies(TileRecord tile, List<Node> nodes) {
     long blobId = tile.getBlobId();
@@ -146,12 +149,20 @@ final class TileCopier {
             .toList();
     return CompletableFuture.allOf(copies.toArray(CompletableFuture<?>[]::new))
         .thenCompose(
-            _ ->
-                CompletableFuture.allOf(
-                    copies.stream()
-                        .map(copy -> replicaSets.addReplicas(copy.resultNow(), List.of(blobId)))
-                        .toArray(CompletableFuture<?>[]::new)))
+            _ -> recordCopies(tile, copies.stream().map(CompletableFuture::resultNow).toList()))
         .whenComplete((_, failure) -> unlockTile(blobId));
+  }
+
+  private CompletableFuture<Void> recordCopies(TileRecord tile, List<BlobCopy> copies) {
+    if (tile.getIsCompacted()) {
+      AdoptSegments.Builder command = AdoptSegments.newBuilder().setDataset(tile.getDataset());
+      command.addMovesBuilder().setMemberVersion(tile.getVersion()).addAllFileCopies(copies);
+      return term.submit(Command.newBuilder().setMoveTiles(command)).thenAccept(_ -> {});
+    }
+    return CompletableFuture.allOf(
+        copies.stream()
+            .map(copy -> replicaSets.addReplicas(copy, List.of(tile.getBlobId())))
+            .toArray(CompletableFuture<?>[]::new));
   }
 
   private void recordDrainOutcome(TileRecord tile, Node target, @Nullable Throwable failure) {

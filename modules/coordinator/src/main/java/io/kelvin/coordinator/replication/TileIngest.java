@@ -161,6 +161,9 @@ public final class TileIngest {
     if (known == null) {
       return commitTile(request);
     }
+    if (known.getIsCompacted()) {
+      return restoreCompactedTile(request, known);
+    }
     List<Node> unrecorded =
         membership.findNodes(request.getCopiesList()).stream()
             .filter(node -> !ReplicaSets.isRecorded(known, node))
@@ -179,6 +182,30 @@ public final class TileIngest {
                 acknowledgeKnownTile(
                     request.getUpload(),
                     term.getCatalog().findTile(known.getBlobId()).orElse(known)));
+  }
+
+  /**
+   * Gives a tile of a lost segment its own file again, under its version. Until that commit the
+   * file can be collected, so a failure is FENCED, which restarts the upload.
+   */
+  private CompletableFuture<TileAcknowledgement> restoreCompactedTile(
+      CommitUploadRequest request, TileRecord tile) {
+    return copier
+        .recordUploadedCopies(tile, membership.findNodes(request.getCopiesList()))
+        .exceptionally(
+            failure -> {
+              term.checkNotEnded();
+              throw new KelvinException(
+                  ErrorCode.FENCED,
+                  "the uploaded copies of tile %s could not be recorded; upload it again: %s"
+                      .formatted(tile.getTileId(), KelvinException.from(failure).getMessage()));
+            })
+        .thenRun(restoreListener)
+        .thenCompose(
+            _ ->
+                acknowledgeKnownTile(
+                    request.getUpload(),
+                    term.getCatalog().findTile(tile.getBlobId()).orElse(tile)));
   }
 
   /** Acknowledges {@code tile} or, if no copy is intact, has the upload restore its blob. */
@@ -349,18 +376,24 @@ public final class TileIngest {
   }
 
   /**
-   * Returns the live version if it has the upload's content in a file of its own, so that the
-   * upload can restore its blob. Another length shows that another version of Kelvin encoded it.
+   * Returns the live version if it has the upload's content in a file of its own or a lost segment,
+   * so that the upload can restore its blob. Another length shows that another version of Kelvin
+   * encoded it.
    */
   private Optional<TileRecord> findIdenticalTile(TileUpload upload, long length) {
     return term.getCatalog()
         .findLiveTile(upload.getDataset(), upload.getTileId())
         .filter(
             tile ->
-                !tile.getIsCompacted()
+                (!tile.getIsCompacted() || canMoveToOwnFile(upload))
                     && tile.getContentHash().equals(upload.getContentHash())
                     && tile.getLength() == length
                     && !term.getCatalog().replacesMetadata(createCommit(upload).build()));
+  }
+
+  private boolean canMoveToOwnFile(TileUpload upload) {
+    return term.getCatalog().getFeatureLevel() >= FeatureLevels.TILE_MOVES
+        && hasUnreachableSegment(upload);
   }
 
   private CompletableFuture<PlaceTileResponse> chooseTargets(PlaceTileRequest request) {

@@ -10,6 +10,7 @@ import io.kelvin.protocol.proto.Command;
 import io.kelvin.protocol.proto.CommandResult;
 import io.kelvin.protocol.proto.QueryPhase;
 import io.kelvin.protocol.proto.QueryRecord;
+import io.kelvin.protocol.proto.SegmentRecord;
 import io.kelvin.protocol.proto.SwapFiles;
 import io.kelvin.protocol.proto.TileRecord;
 import io.kelvin.storage.BlobKey;
@@ -93,7 +94,10 @@ final class LayoutChecker implements FakeNetwork.Observer {
     } else if (command.hasReleaseFiles() && result.getPurgedTilesCount() > 0) {
       checkRelease(command.getReleaseFiles().getLayoutVersion());
     }
-    if (command.hasSwapFiles() || result.hasTile() || result.getPurgedTilesCount() > 0) {
+    if (command.hasSwapFiles()
+        || command.hasMoveTiles()
+        || result.hasTile()
+        || result.getPurgedTilesCount() > 0) {
       checkChunks();
       checkCopies();
     }
@@ -200,7 +204,7 @@ final class LayoutChecker implements FakeNetwork.Observer {
         contents = Map.of(file.getVersion(), tilesByVersion.get(file.getVersion()).chunks());
       } else if (file.getIsSegment()
           && cluster.catalog.findSegment(file.getBlobId()).orElseThrow().getRetiredVersion() == 0) {
-        contents = segmentsByBlobId.get(file.getBlobId());
+        contents = listCountedChunks(file.getBlobId());
       }
       contents.forEach(
           (version, chunks) ->
@@ -216,6 +220,18 @@ final class LayoutChecker implements FakeNetwork.Observer {
                     .formatted(chunks, version, tile.chunks()));
           }
         });
+  }
+
+  /** Leaves out the members that queries exclude because they have moved to other files. */
+  private Map<Long, List<Chunk>> listCountedChunks(long segmentId) {
+    SegmentRecord segment = cluster.catalog.findSegment(segmentId).orElseThrow();
+    Map<Long, List<Chunk>> contents = new TreeMap<>(segmentsByBlobId.get(segmentId));
+    for (int index = 0; index < segment.getMemberEndVersionsCount(); index++) {
+      if (segment.getMemberEndVersions(index) == 0) {
+        contents.remove(segment.getContent().getMemberVersions(index));
+      }
+    }
+    return contents;
   }
 
   /** Retired files count too, since running queries read them. */
