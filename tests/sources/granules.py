@@ -10,6 +10,7 @@ from rasterio.transform import from_origin
 import kelvin
 
 PIXEL_COUNT = 12
+DOUBLING_SIDECAR = b'<PAMDataset><PAMRasterBand band="1"><Scale>2</Scale></PAMRasterBand></PAMDataset>'
 
 
 def write_granule(path: Path, day: int, value: int = 1) -> Path:
@@ -23,13 +24,13 @@ def write_granule(path: Path, day: int, value: int = 1) -> Path:
     return path
 
 
-def write_raster(path: Path, *band_values: int) -> Path:
+def write_raster(path: Path, *band_values: int, dtype: str = "uint16") -> Path:
     """Write bands without a time or scaling. Each one's first pixel is 0."""
     path.parent.mkdir(parents=True, exist_ok=True)
     bands = np.array(band_values, "u2")[:, None, None] * (np.arange(PIXEL_COUNT).reshape(3, 4) > 0)
-    profile = {"width": 4, "height": 3, "crs": "EPSG:4326", "transform": from_origin(0, 4, 1, 1), "dtype": "uint16"}
+    profile = {"width": 4, "height": 3, "crs": "EPSG:4326", "transform": from_origin(0, 4, 1, 1), "dtype": dtype}
     with rasterio.open(path, "w", driver="GTiff", count=len(bands), **profile) as file:
-        file.write(bands.astype("u2"))
+        file.write(bands.astype(dtype))
     return path
 
 

@@ -31,10 +31,11 @@ def test_skips_only_unchanged_files(cluster: LocalCluster, client: kelvin.Client
     client.ingest("daily", tmp_path / "in")
     cluster.run_command("cluster", "stop")
     cluster.run_command("cluster", "start")
-    status = paths[0].stat()
-    paths[0].write_bytes(bytes(status.st_size))  # would fail if it were read
-    os.utime(paths[0], ns=(status.st_atime_ns, status.st_mtime_ns))
     assert list_read_ids() == []
+    status = paths[0].stat()
+    write_granule(paths[0], 0, value=3)
+    os.utime(paths[0], ns=(status.st_atime_ns, status.st_mtime_ns))  # as `cp -p` does
+    assert list_read_ids(replace=True) == ["0.nc"]
     write_granule(paths[0], 0)
     write_granule(paths[1], 1, value=5)
     client.delete_tile("daily", "2.nc")

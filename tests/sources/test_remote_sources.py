@@ -103,7 +103,7 @@ def test_applies_each_stac_asset_time_and_scaling(client: kelvin.Client, server:
     links = [
         {"rel": "next", "href": "page1", "method": "POST", "body": {"limit": 1, "token": "a"}},
         {"rel": "next", "href": "page2", "method": "POST", "body": {"token": "b"}, "merge": True},
-        {"rel": "next", "href": "page0"},
+        {"rel": "first", "href": "page0"},
     ]
     (server.directory / "api").mkdir()
     for index, (item, link) in enumerate(zip(items, links, strict=True)):

@@ -71,12 +71,11 @@ public final class TileUploader {
     return getSession().tileFormatVersion();
   }
 
-  /** Returns the content hash of the live tile {@code tileId}, if the dataset has one. */
-  public Optional<String> findContentHash(String tileId) {
+  /** Describes the live tile {@code tileId}, if the dataset has one. */
+  public Optional<Map<String, Object>> findTile(String tileId) {
     try {
-      Map<String, Object> tile =
-          coordinators.getJson(datasetPath + "/tiles/" + Coordinators.encode(tileId));
-      return Optional.of(Json.getString(tile, "content_hash"));
+      return Optional.of(
+          coordinators.getJson(datasetPath + "/tiles/" + Coordinators.encode(tileId)));
     } catch (KelvinException failure) {
       if (failure.getCode() != ErrorCode.NOT_FOUND) {
         throw failure;

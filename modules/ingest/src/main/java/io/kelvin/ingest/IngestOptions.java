@@ -122,44 +122,80 @@ public record IngestOptions(
         lat, lon, time, variables, fillValues, validRanges, newScales, assumesComplete);
   }
 
+  public boolean hasPacking() {
+    return !fillValues.isEmpty() || !validRanges.isEmpty() || !scales.isEmpty();
+  }
+
   public boolean hasPosition() {
     return lat != null || lon != null;
   }
 
-  /** Returns these options with each flag of {@code defaults} that they lack altogether. */
-  public IngestOptions withDefaults(IngestOptions defaults) {
+  /**
+   * Merges these options with the layer below them, per variable. Fill values add up. A valid range
+   * or a scale hides only that of its own variable.
+   */
+  public IngestOptions withDefaults(IngestOptions defaults, VariableKeys keys) {
+    Map<String, List<Double>> mergedFillValues = new TreeMap<>(defaults.fillValues);
+    fillValues.forEach(
+        (key, values) ->
+            mergedFillValues.merge(
+                key,
+                values,
+                (lower, own) -> Stream.concat(lower.stream(), own.stream()).distinct().toList()));
+    Map<String, ValidRange> mergedRanges = selectUncovered(defaults.validRanges, validRanges, keys);
+    mergedRanges.putAll(validRanges);
+    Map<String, Scale> mergedScales = selectUncovered(defaults.scales, scales, keys);
+    mergedScales.putAll(scales);
     return new IngestOptions(
         hasPosition() ? lat : defaults.lat,
         hasPosition() ? lon : defaults.lon,
         time != null ? time : defaults.time,
         variables.isEmpty() ? defaults.variables : variables,
-        fillValues.isEmpty() ? defaults.fillValues : fillValues,
-        validRanges.isEmpty() ? defaults.validRanges : validRanges,
-        scales.isEmpty() ? defaults.scales : scales,
+        mergedFillValues,
+        mergedRanges,
+        mergedScales,
         assumesComplete || defaults.assumesComplete);
   }
 
   /**
-   * Returns only the fill values, valid ranges and scales that {@code flags} lacks altogether, and
-   * whose key, a variable or {@link #ALL_VARIABLES}, meets {@code isPresent}.
+   * Returns only the fill values, valid ranges and scales that a file would lose if it were read by
+   * {@code flags} alone. The fill value NaN in {@code flags} declines those of its variable.
+   *
+   * @param isPresent accepts the keys, variables or {@link #ALL_VARIABLES}, that the file has
    */
-  public IngestOptions selectOmittedPacking(IngestOptions flags, Predicate<String> isPresent) {
+  public IngestOptions selectOmittedPacking(
+      IngestOptions flags, VariableKeys keys, Predicate<String> isPresent) {
+    Map<String, List<Double>> omittedFillValues = new TreeMap<>();
+    fillValues.forEach(
+        (key, values) ->
+            omittedFillValues.put(
+                key,
+                values.stream()
+                    .filter(value -> !value.isNaN())
+                    .filter(value -> !keys.isCovered(key, flags.listKeysOfFillValue(value)))
+                    .toList()));
+    omittedFillValues.values().removeIf(List::isEmpty);
+    Map<String, ValidRange> omittedRanges = selectUncovered(validRanges, flags.validRanges, keys);
+    Map<String, Scale> omittedScales = selectUncovered(scales, flags.scales, keys);
+    Stream.of(omittedFillValues, omittedRanges, omittedScales)
+        .forEach(values -> values.keySet().removeIf(isPresent.negate()));
     return new IngestOptions(
-        null,
-        null,
-        null,
-        List.of(),
-        selectOmitted(fillValues, flags.fillValues, isPresent),
-        selectOmitted(validRanges, flags.validRanges, isPresent),
-        selectOmitted(scales, flags.scales, isPresent),
-        false);
+        null, null, null, List.of(), omittedFillValues, omittedRanges, omittedScales, false);
   }
 
-  private static <T> Map<String, T> selectOmitted(
-      Map<String, T> values, Map<String, T> flagValues, Predicate<String> isPresent) {
-    Map<String, T> omitted = new TreeMap<>(flagValues.isEmpty() ? values : Map.of());
-    omitted.keySet().removeIf(isPresent.negate());
-    return omitted;
+  /** Returns the keys that have {@code value} or NaN among their fill values. */
+  private List<String> listKeysOfFillValue(Double value) {
+    return fillValues.entrySet().stream()
+        .filter(entry -> entry.getValue().contains(value) || entry.getValue().contains(Double.NaN))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  private static <T> Map<String, T> selectUncovered(
+      Map<String, T> values, Map<String, T> higherValues, VariableKeys keys) {
+    Map<String, T> uncovered = new TreeMap<>(values);
+    uncovered.keySet().removeIf(key -> keys.isCovered(key, higherValues.keySet()));
+    return uncovered;
   }
 
   /** Returns the words of a command line that has these options. */

@@ -211,7 +211,12 @@ public final class TileSource implements AutoCloseable {
     Layout profile = LayoutRequest.findProfileLayout(traits, _ -> true);
     Function<Layout, ResolvedPlan> planner =
         saved -> {
-          Layout stated = request.options().withDefaults(saved);
+          // A new scale was not chosen against the statements that the saved one replaces.
+          boolean hasNewScale = !request.options().options().scales().isEmpty();
+          Layout stated =
+              request.mergeLayers(
+                  hasNewScale ? GeoTiffPlan.removeSourceOverrides(saved) : saved,
+                  VariableKeys.LITERAL);
           Layout layout = stated.withDefaults(profile);
           TilePlan plan = new GeoTiffPlan(file, path, layout, request);
           return new ResolvedPlan(
@@ -222,7 +227,7 @@ public final class TileSource implements AutoCloseable {
     for (Layout saved : request.findSavedLayouts(traits)) {
       try {
         ResolvedPlan resolved = planner.apply(saved);
-        if (Set.copyOf(resolved.plan().getAlternatives()).equals(Set.copyOf(saved.overrides()))) {
+        if (((GeoTiffPlan) resolved.plan()).isSettledBy(saved)) {
           return resolved;
         }
       } catch (KelvinException _) {

@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.zip.CRC32;
 import java.util.zip.CheckedInputStream;
 import java.util.zip.ZipException;
@@ -20,8 +21,11 @@ import org.apache.commons.compress.archivers.zip.ZipArchiveEntry;
 import org.apache.commons.compress.archivers.zip.ZipFile;
 import org.apache.commons.io.input.BoundedInputStream;
 
-/** Extracts tar and zip archives. A link to another member becomes a hard link. */
+/** Extracts tar and zip archives. Links are created last, and only to other members. */
 public final class Archives {
+  /** A member that stands for {@code target}, a path from the archive's root. */
+  private record Link(Path target, boolean isSymbolic) {}
+
   private static final String MEMBERS_DIRECTORY = "members";
 
   /** Two empty blocks end a tar archive. */
@@ -29,6 +33,7 @@ public final class Archives {
 
   private static final int MAX_TAR_PADDING_BYTES = 4 << 20;
   private static final int MAX_LINK_BYTES = 4096;
+  private static final int MAX_LINK_DEPTH = 40;
 
   private Archives() {}
 
@@ -37,20 +42,18 @@ public final class Archives {
     Packaging packaging = Packaging.findByName(name);
     try {
       Path directory = Files.createDirectories(staging.resolveName(MEMBERS_DIRECTORY));
-      Map<String, Path> linkTargets = new LinkedHashMap<>();
+      Map<String, Link> links = new LinkedHashMap<>();
       if (packaging == Packaging.ZIP) {
-        extractZip(archive, staging, linkTargets);
+        extractZip(archive, staging, links);
       } else {
-        extractTar(archive, packaging, staging, linkTargets);
+        extractTar(archive, packaging, staging, links);
       }
-      for (Map.Entry<String, Path> link : linkTargets.entrySet()) {
-        // Any other link stays an empty file, which is an error if it has the name of a data file.
-        Path target = directory.resolve(link.getValue()).normalize();
-        Path path = staging.resolveName(MEMBERS_DIRECTORY + "/" + link.getKey());
-        if (target.startsWith(directory) && Files.isRegularFile(target) && !target.equals(path)) {
-          Files.delete(path);
-          Files.createLink(path, target);
-        }
+      Map<Path, Link> linksByPath = new LinkedHashMap<>();
+      links.forEach(
+          (member, link) ->
+              linksByPath.put(staging.resolveName(MEMBERS_DIRECTORY + "/" + member), link));
+      for (Path path : linksByPath.keySet()) {
+        createLink(path, linksByPath, directory);
       }
       return directory;
     } catch (IOException | IllegalArgumentException failure) {
@@ -58,15 +61,36 @@ public final class Archives {
     }
   }
 
-  private static void extractZip(
-      Path archive, StagingDirectory staging, Map<String, Path> linkTargets) throws IOException {
+  /** A link to no member stays an empty file, which is an error if it has a data file's name. */
+  private static void createLink(Path path, Map<Path, Link> links, Path directory)
+      throws IOException {
+    Path target = path;
+    boolean isSymbolic = false;
+    for (int depth = 0; depth < MAX_LINK_DEPTH && links.containsKey(target); depth++) {
+      Link link = Objects.requireNonNull(links.get(target));
+      target = directory.resolve(link.target).normalize();
+      isSymbolic |= link.isSymbolic;
+    }
+    if (target.startsWith(directory) && !links.containsKey(target) && Files.isRegularFile(target)) {
+      Files.delete(path);
+      if (isSymbolic) {
+        Files.createSymbolicLink(path, target.toAbsolutePath());
+      } else {
+        Files.createLink(path, target);
+      }
+    }
+  }
+
+  private static void extractZip(Path archive, StagingDirectory staging, Map<String, Link> links)
+      throws IOException {
     try (ZipFile zip = ZipFile.builder().setPath(archive).get()) {
       for (ZipArchiveEntry entry : Collections.list(zip.getEntriesInPhysicalOrder())) {
         if (entry.isUnixSymlink() && entry.getSize() <= MAX_LINK_BYTES) {
           writeMember(entry.getName(), InputStream.nullInputStream(), staging);
           try (InputStream stream = zip.getInputStream(entry)) {
             String target = new String(stream.readNBytes(MAX_LINK_BYTES), StandardCharsets.UTF_8);
-            linkTargets.put(entry.getName(), Path.of(entry.getName()).resolveSibling(target));
+            links.put(
+                entry.getName(), new Link(Path.of(entry.getName()).resolveSibling(target), true));
           }
         } else if (!entry.isDirectory()) {
           try (var stream = new CheckedInputStream(zip.getInputStream(entry), new CRC32())) {
@@ -81,7 +105,7 @@ public final class Archives {
   }
 
   private static void extractTar(
-      Path archive, Packaging packaging, StagingDirectory staging, Map<String, Path> linkTargets)
+      Path archive, Packaging packaging, StagingDirectory staging, Map<String, Link> links)
       throws IOException {
     try (InputStream file = Files.newInputStream(archive);
         BoundedInputStream bytes =
@@ -95,7 +119,9 @@ public final class Archives {
         if (entry.isLink() || entry.isSymbolicLink()) {
           writeMember(entry.getName(), tar, staging);
           Path base = Path.of(entry.isLink() ? "" : entry.getName());
-          linkTargets.put(entry.getName(), base.resolveSibling(entry.getLinkName()));
+          links.put(
+              entry.getName(),
+              new Link(base.resolveSibling(entry.getLinkName()), entry.isSymbolicLink()));
         } else if (entry.isFile()) {
           writeMember(entry.getName(), tar, staging);
         } else if (entry.getSize() > 0) {

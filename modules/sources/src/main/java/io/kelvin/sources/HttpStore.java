@@ -4,6 +4,7 @@ import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import java.io.FilterInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.ProxySelector;
 import java.net.URI;
 import java.nio.file.Path;
@@ -11,7 +12,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Stream;
+import java.util.function.UnaryOperator;
 import org.apache.hc.client5.http.auth.Credentials;
 import org.apache.hc.client5.http.auth.UsernamePasswordCredentials;
 import org.apache.hc.client5.http.classic.methods.HttpUriRequestBase;
@@ -34,16 +35,31 @@ final class HttpStore implements AutoCloseable {
   private static final int MAX_REDIRECT_COUNT = 10;
   private static final int MAX_CONNECTION_COUNT = 32;
 
+  /**
+   * What a STAC link adds to its request.
+   *
+   * @param postBody JSON, or null for GET
+   * @param headers for the link's own origin only
+   */
+  record LinkOptions(@Nullable String postBody, Map<String, String> headers) {
+    static final LinkOptions NONE = new LinkOptions(null, Map.of());
+  }
+
   /** A response, and the URL that it came from after any redirects. */
   private record Reply(HttpUriRequestBase request, ClassicHttpResponse response, URI uri) {
     Optional<String> findHeader(String name) {
       return Optional.ofNullable(response.getFirstHeader(name)).map(Header::getValue);
     }
 
+    /**
+     * It has the target's name, since a redirect can lead to another file of equal size and time.
+     */
     Optional<String> findRevision() {
-      return findHeader("ETag")
-          .or(() -> findHeader("Last-Modified"))
-          .map(validator -> findHeader("Content-Length").orElse("") + " " + validator);
+      return Responses.formatRevision(
+              findHeader("Content-Length").orElse(null),
+              findHeader("ETag").orElse(null),
+              findHeader("Last-Modified").filter(text -> !text.isBlank()).orElse(null))
+          .map(revision -> revision + " " + getLastSegment(uri.getRawPath()));
     }
 
     /** Closing the response alone would first read the rest of its body. */
@@ -57,34 +73,38 @@ final class HttpStore implements AutoCloseable {
     }
   }
 
-  /** A file of a server. With {@code postBody} it is the reply to that JSON, as a search's is. */
-  final class HttpFile implements SourceFile {
+  /** A file of a server, or the reply to a search. */
+  final class HttpFile implements RemoteFile {
     private final URI uri;
-    private final @Nullable String postBody;
+    private final LinkOptions options;
 
     /** Supplies the user and password, which only its own origin gets. */
     private final URI credentialUri;
 
     private volatile URI redirectedUri;
 
-    private HttpFile(URI uri, @Nullable String postBody, URI credentialUri) {
-      if (uri.getHost() == null) {
+    /** The last URL without a query among the redirects. A signature is valid for one file. */
+    private volatile URI unsignedUri;
+
+    private HttpFile(URI uri, LinkOptions options, URI credentialUri) {
+      if (uri.getHost() == null || String.valueOf(uri.getRawAuthority()).endsWith(":")) {
         throw Urls.createInvalidError("it has no valid host name");
       }
       this.uri = uri;
-      this.postBody = postBody;
+      this.options = options;
       this.credentialUri = uri.getUserInfo() == null ? credentialUri : uri;
       redirectedUri = uri;
+      unsignedUri = uri;
     }
 
     /** Resolves a link of this file's content, which has been opened. */
-    HttpFile resolveLink(String reference, @Nullable String body) {
-      return new HttpFile(resolveReference(redirectedUri, reference), body, credentialUri);
+    HttpFile resolveLink(String reference, LinkOptions linkOptions) {
+      return new HttpFile(resolveReference(redirectedUri, reference), linkOptions, credentialUri);
     }
 
     /** Identifies the request. It can contain credentials. */
     String getRequestKey() {
-      return uri + " " + postBody;
+      return uri + " " + options;
     }
 
     @Override
@@ -93,67 +113,83 @@ final class HttpStore implements AutoCloseable {
     }
 
     @Override
-    public String getName() {
-      return uri.getPath().substring(uri.getPath().lastIndexOf('/') + 1);
+    public String getIdentity() {
+      String query = hasQuery() ? Urls.removeSignature(uri.getRawQuery()) : "";
+      return query.isEmpty() ? getLocation() : getLocation() + "?" + query;
     }
 
-    /** A signed URL permits only GET, so a refused HEAD leaves the revision unknown. */
+    @Override
+    public String getName() {
+      return getLastSegment(uri.getPath());
+    }
+
     @Override
     public Optional<String> fetchRevision() throws IOException {
       Reply reply = sendRequest("HEAD");
       reply.response().close();
-      int status = reply.response().getCode();
-      if (List.of(400, 401, 403, 405, 501).contains(status)) {
-        return Optional.empty();
-      }
       checkStatus(reply);
       return reply.findRevision();
     }
 
     @Override
     public Content openContent() throws IOException {
-      Reply reply = sendRequest(postBody == null ? "GET" : "POST");
+      Reply reply = sendRequest(options.postBody == null ? "GET" : "POST");
       checkStatus(reply);
       redirectedUri = reply.uri();
-      return new Content(
+      InputStream body =
           new FilterInputStream(reply.response().getEntity().getContent()) {
             @Override
             public void close() throws IOException {
               reply.close();
             }
-          },
-          reply.findRevision());
+          };
+      String coding = reply.findHeader("Content-Encoding").orElse(null);
+      return new Content(Responses.decodeBody(body, coding, getName()), reply.findRevision());
     }
 
     @Override
-    public List<SourceFile> resolveSiblings(List<String> names) {
-      // A signature in the query is valid for one file.
-      return (uri.getRawQuery() == null ? names.stream() : Stream.<String>empty())
-          .<SourceFile>map(
-              name -> new HttpFile(uri.resolve(Urls.encodeSegment(name)), null, credentialUri))
-          .toList();
+    public RemoteFile resolveSibling(UnaryOperator<String> renaming) {
+      String path = uri.getRawPath();
+      String name = getLastSegment(path);
+      String url =
+          "%s://%s%s%s%s"
+              .formatted(
+                  uri.getScheme(),
+                  uri.getRawAuthority(),
+                  path.isEmpty() ? "/" : path.substring(0, path.length() - name.length()),
+                  renaming.apply(name),
+                  hasQuery() ? "?" + uri.getRawQuery() : "");
+      return new HttpFile(URI.create(url), LinkOptions.NONE, credentialUri);
+    }
+
+    @Override
+    public boolean hasQuery() {
+      return uri.getRawQuery() != null;
+    }
+
+    @Override
+    public List<RemoteFile> listAddresses() {
+      return unsignedUri.equals(uri)
+          ? List.of(this)
+          : List.of(this, new HttpFile(unsignedUri, LinkOptions.NONE, credentialUri));
     }
 
     private void checkStatus(Reply reply) throws IOException {
       int status = reply.response().getCode();
       if (status != 200) {
         reply.close();
-        long retryAfterSeconds =
-            reply
-                .findHeader("Retry-After")
-                .filter(text -> text.matches("\\d{1,9}"))
-                .map(Long::parseLong)
-                .orElse(0L);
         String detail =
             status == 401
                 ? "from %s; put its login in ~/.netrc".formatted(reply.uri().getHost())
                 : "";
-        throw Retries.classifyStatus(getLocation(), status, detail, 1000 * retryAfterSeconds);
+        throw Retries.classifyStatus(
+            getLocation(), status, detail, reply.findHeader("Retry-After"));
       }
     }
 
     private Reply sendRequest(String method) throws IOException {
       URI target = uri;
+      unsignedUri = uri;
       for (int redirectCount = 0; redirectCount <= MAX_REDIRECT_COUNT; redirectCount++) {
         Reply reply = sendOnce(method, target);
         int status = reply.response().getCode();
@@ -168,7 +204,8 @@ final class HttpStore implements AutoCloseable {
             || !List.of("https", source.getScheme()).contains(target.getScheme())) {
           throw createRedirectError("to " + Urls.removeCredentials(target.toString()));
         }
-        method = status == 303 && postBody != null ? "GET" : method;
+        unsignedUri = target.getRawQuery() == null ? target : unsignedUri;
+        method = status == 303 && options.postBody != null ? "GET" : method;
       }
       throw createRedirectError("more than " + MAX_REDIRECT_COUNT + " times");
     }
@@ -181,9 +218,13 @@ final class HttpStore implements AutoCloseable {
     private Reply sendOnce(String method, URI target) throws IOException {
       URI bareUri = URI.create(target.toString().replaceFirst("://[^/?#]*@", "://"));
       var request = new HttpUriRequestBase(method, bareUri);
-      if (postBody != null && method.equals("POST")) {
-        request.setEntity(new StringEntity(postBody, ContentType.APPLICATION_JSON));
+      if (options.postBody != null && method.equals("POST")) {
+        request.setEntity(new StringEntity(options.postBody, ContentType.APPLICATION_JSON));
       }
+      if (HttpHost.create(target).equals(HttpHost.create(uri))) {
+        options.headers.forEach(request::setHeader);
+      }
+      request.setHeader("Accept-Encoding", "identity");
       HttpClientContext context = HttpClientContext.create();
       Credentials credentials = findCredentials(target);
       context.setCredentialsProvider(
@@ -238,7 +279,11 @@ final class HttpStore implements AutoCloseable {
 
   HttpFile getFile(String url) {
     URI uri = normalizeScheme(Urls.parseReference(url));
-    return new HttpFile(uri, null, uri);
+    return new HttpFile(uri, LinkOptions.NONE, uri);
+  }
+
+  private static String getLastSegment(String path) {
+    return path.substring(path.lastIndexOf('/') + 1);
   }
 
   /** {@link URI#resolve} follows RFC 2396, where a bare query drops the last segment. */

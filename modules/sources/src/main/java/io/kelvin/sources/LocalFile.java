@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
-import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 
@@ -37,7 +36,10 @@ public record LocalFile(Path path) implements SourceFile {
       throw new KelvinException(ErrorCode.NOT_FOUND, path + ": no such file");
     }
     BasicFileAttributes attributes = Files.readAttributes(path, BasicFileAttributes.class);
-    return Optional.of(attributes.size() + " " + attributes.lastModifiedTime());
+    // Tools such as `cp -p` set the modification time, but none can set the status change time.
+    boolean isUnix = path.getFileSystem().supportedFileAttributeViews().contains("unix");
+    Object changeTime = isUnix ? Files.getAttribute(path, "unix:ctime") : "";
+    return Optional.of(attributes.size() + " " + attributes.lastModifiedTime() + " " + changeTime);
   }
 
   @Override
@@ -47,14 +49,5 @@ public record LocalFile(Path path) implements SourceFile {
       throw new KelvinException(ErrorCode.INVALID_INPUT, path + ": not a readable file");
     }
     return new Content(Files.newInputStream(path), revision);
-  }
-
-  @Override
-  public List<SourceFile> resolveSiblings(List<String> names) {
-    return names.stream()
-        .map(path::resolveSibling)
-        .filter(Files::isRegularFile)
-        .<SourceFile>map(LocalFile::new)
-        .toList();
   }
 }

@@ -7,6 +7,7 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
+import java.io.LineNumberReader;
 import java.io.Reader;
 import java.nio.charset.Charset;
 import java.util.List;
@@ -24,9 +25,17 @@ public final class ManifestReader {
 
   private ManifestReader() {}
 
-  /** Passes each entry of {@code stream}, the manifest {@code name}, to {@code listener}. */
+  /**
+   * Passes each entry of {@code stream}, the manifest {@code name}, to {@code listener}.
+   *
+   * @param isRemote whether a server has sent the manifest, which then cannot name a local file
+   */
   public static void readEntries(
-      String name, InputStream stream, SourceStores stores, SourceListener listener)
+      String name,
+      InputStream stream,
+      boolean isRemote,
+      SourceStores stores,
+      SourceListener listener)
       throws IOException {
     BOMInputStream bytes =
         BOMInputStream.builder()
@@ -35,22 +44,32 @@ public final class ManifestReader {
             .get();
     Charset charset =
         Charset.forName(Objects.requireNonNullElse(bytes.getBOMCharsetName(), "UTF-8"));
-    Reader reader = new BufferedReader(new InputStreamReader(bytes, charset));
+    // This reader turns CR and CRLF into LF.
+    Reader reader = new LineNumberReader(new InputStreamReader(bytes, charset));
     long lineNumber = 0;
+    boolean hasEntry = false;
     for (String line; (line = readLine(name, reader)) != null; ) {
       lineNumber++;
       String text = line.strip();
       if (text.isEmpty() || text.startsWith("#")) {
         continue;
       }
+      hasEntry = true;
       SourceEntry entry;
       try {
         entry = parseEntry(text, stores);
+        if (isRemote && entry.file() instanceof LocalFile) {
+          throw createError(
+              "a remote manifest cannot name a local file; give full URLs, or download the manifest");
+        }
       } catch (KelvinException failure) {
         listener.addFailure(name + ", line " + lineNumber, failure);
         continue;
       }
       listener.addEntry(entry);
+    }
+    if (!hasEntry) {
+      throw createError("the manifest " + name + " lists no source");
     }
   }
 
@@ -75,9 +94,6 @@ public final class ManifestReader {
     if (LocalFile.isUndecodable(text)) {
       throw createError("the line is not valid UTF-8; save the manifest in that encoding");
     }
-    if (text.indexOf('\r') >= 0) {
-      throw createError("the line contains a carriage return; end lines with LF or CRLF");
-    }
     if (!text.startsWith("{")) {
       return SourceEntry.ofFile(stores.getFile(text));
     }
@@ -89,7 +105,7 @@ public final class ManifestReader {
         stores.getFile(Json.getString(json, "source")),
         json.get("tile_id") != null ? Json.getString(json, "tile_id") : null,
         json.get("time") != null ? Json.getString(json, "time") : null,
-        List.of());
+        null);
   }
 
   /** Omits the parser's message, which can quote a signed URL. */

@@ -45,16 +45,11 @@ public enum Packaging {
     return compareTo(ZIP) <= 0;
   }
 
-  /** Decompresses all concatenated streams, as parallel compressors write several. */
   InputStream decompressStream(InputStream stream) throws IOException {
-    InputStream buffered = new BufferedInputStream(stream, BUFFER_BYTES);
+    var buffered = new BufferedInputStream(stream, BUFFER_BYTES);
     return switch (this) {
-      case GZIP, TAR_GZIP ->
-          GzipCompressorInputStream.builder()
-              .setInputStream(buffered)
-              .setDecompressConcatenated(true)
-              .get();
-      case BZIP2, TAR_BZIP2 -> new BZip2CompressorInputStream(buffered, true);
+      case GZIP, TAR_GZIP -> new MemberSequence(buffered, GzipCompressorInputStream::new);
+      case BZIP2, TAR_BZIP2 -> new MemberSequence(buffered, BZip2CompressorInputStream::new);
       case TAR, ZIP, NONE -> buffered;
     };
   }

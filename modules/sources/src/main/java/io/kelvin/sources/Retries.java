@@ -4,12 +4,15 @@ import io.kelvin.core.Backoff;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import java.io.IOException;
-import java.nio.file.AccessDeniedException;
 import java.security.cert.CertificateException;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.ThreadLocalRandom;
 import javax.net.ssl.SSLHandshakeException;
 import javax.net.ssl.SSLPeerUnverifiedException;
+import org.apache.hc.client5.http.utils.DateUtils;
 
 /** Repeats the transfers of a source that fail with an {@link IOException}. */
 public final class Retries {
@@ -26,6 +29,17 @@ public final class Retries {
     BusyServerException(String message, long retryAfterMillis) {
       super(message);
       this.retryAfterMillis = retryAfterMillis;
+    }
+  }
+
+  /** The cause of a failure that is a server's final answer. */
+  private static final class StatusException extends Exception {
+    private static final long serialVersionUID = 1;
+    private final int status;
+
+    StatusException(int status) {
+      super("HTTP status " + status);
+      this.status = status;
     }
   }
 
@@ -64,21 +78,34 @@ public final class Retries {
    * Returns the failure for an HTTP {@code status} that no retry would change; throws any other.
    */
   static KelvinException classifyStatus(
-      String location, int status, String detail, long retryAfterMillis) throws IOException {
+      String location, int status, String detail, Optional<String> retryAfter) throws IOException {
     String message = ("HTTP status " + status + " " + detail).strip();
     if (status == 408 || status == 429 || (status >= 500 && status != 501)) {
-      throw new BusyServerException(message, retryAfterMillis);
+      throw new BusyServerException(message, retryAfter.map(Retries::parseDelayMillis).orElse(0L));
     }
-    ErrorCode code = status == 404 || status == 410 ? ErrorCode.NOT_FOUND : ErrorCode.INVALID_INPUT;
-    return status == 403
-        ? new KelvinException(code, location + ": " + message, new AccessDeniedException(location))
-        : new KelvinException(code, location + ": " + message);
+    return createStatusError(location + ": " + message, status);
   }
 
-  /** A bucket that forbids listing answers 403 for an absent key. */
-  public static boolean mayBeAbsent(KelvinException failure) {
-    return failure.getCode() == ErrorCode.NOT_FOUND
-        || failure.getCause() instanceof AccessDeniedException;
+  /** Returns a failure for which {@link #findStatus} gives {@code status}. */
+  public static KelvinException createStatusError(String message, int status) {
+    ErrorCode code = status == 404 || status == 410 ? ErrorCode.NOT_FOUND : ErrorCode.INVALID_INPUT;
+    return new KelvinException(code, message, new StatusException(status));
+  }
+
+  /** Returns the HTTP status with which a server has refused the request of {@code failure}. */
+  public static OptionalInt findStatus(KelvinException failure) {
+    return failure.getCause() instanceof StatusException cause
+        ? OptionalInt.of(cause.status)
+        : OptionalInt.empty();
+  }
+
+  /** {@code Retry-After} is a number of seconds or an HTTP date. */
+  static long parseDelayMillis(String text) {
+    if (text.matches("\\d{1,9}")) {
+      return 1000 * Long.parseLong(text);
+    }
+    Instant time = DateUtils.parseStandardDate(text);
+    return time == null ? 0 : Duration.between(Instant.now(), time).toMillis();
   }
 
   private static void sleepMillis(long millis) {

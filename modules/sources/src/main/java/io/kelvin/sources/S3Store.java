@@ -4,12 +4,19 @@ import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import java.io.FilterInputStream;
 import java.io.IOException;
-import java.util.List;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AnonymousCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
@@ -28,13 +35,14 @@ import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.services.s3.model.S3Object;
 
 /** Reads {@code s3://BUCKET/KEY}, with the AWS SDK's usual settings. Thread-safe. */
 final class S3Store implements AutoCloseable {
   private static final String PREFIX = "s3://";
 
   /** An object, or a prefix of objects. */
-  final class S3File implements SourceFile {
+  final class S3File implements RemoteFile {
     private final String bucket;
     private final String key;
     private final @Nullable String listedRevision;
@@ -62,14 +70,14 @@ final class S3Store implements AutoCloseable {
       }
       HeadObjectResponse head =
           sendRequest(() -> client.headObject(request -> request.bucket(bucket).key(key)));
-      return Optional.of(formatRevision(head.contentLength(), head.eTag()));
+      return formatRevision(head.contentLength(), head.eTag(), head.lastModified());
     }
 
     @Override
     public Content openContent() throws IOException {
       ResponseInputStream<GetObjectResponse> body =
           sendRequest(() -> client.getObject(request -> request.bucket(bucket).key(key)));
-      return new Content(
+      InputStream stream =
           new FilterInputStream(body) {
             @Override
             public int read(byte[] buffer, int offset, int length) throws IOException {
@@ -80,8 +88,11 @@ final class S3Store implements AutoCloseable {
             public void close() {
               body.abort(); // After the last byte, the connection is back in its pool.
             }
-          },
-          Optional.of(formatRevision(body.response().contentLength(), body.response().eTag())));
+          };
+      GetObjectResponse response = body.response();
+      return new Content(
+          Responses.decodeBody(stream, response.contentEncoding(), getName()),
+          formatRevision(response.contentLength(), response.eTag(), response.lastModified()));
     }
 
     /** The SDK reports a wrong checksum or length as an unchecked exception. */
@@ -94,39 +105,88 @@ final class S3Store implements AutoCloseable {
     }
 
     @Override
-    public List<SourceFile> resolveSiblings(List<String> names) {
-      String directory = key.substring(0, key.lastIndexOf('/') + 1);
-      return names.stream()
-          .<SourceFile>map(name -> new S3File(bucket, directory + name, null))
-          .toList();
+    public RemoteFile resolveSibling(UnaryOperator<String> renaming) {
+      return new S3File(bucket, getDirectory() + renaming.apply(getName()), null);
+    }
+
+    private String getDirectory() {
+      return key.substring(0, key.lastIndexOf('/') + 1);
+    }
+
+    @Override
+    public Optional<Map<String, RemoteFile>> listSiblings(String prefix) {
+      String directory = getDirectory();
+      Map<String, RemoteFile> filesByName = new HashMap<>();
+      try {
+        listKeys(
+            directory + prefix,
+            "/",
+            file -> filesByName.put(file.key.substring(directory.length()), file));
+        return Optional.of(filesByName);
+      } catch (KelvinException failure) {
+        if (failure.getCode() == ErrorCode.CANCELLED) {
+          throw failure;
+        }
+        return Optional.empty(); // The caller asks for each name instead.
+      }
     }
 
     /** Passes each object below this prefix to {@code consumer}, with its relative path. */
-    void listObjects(Consumer<Map.Entry<String, S3File>> consumer) {
+    void listObjects(BiConsumer<String, SourceFile> consumer) {
       String prefix = key.isEmpty() || key.endsWith("/") ? key : key + "/";
+      listKeys(prefix, null, file -> consumer.accept(file.key.substring(prefix.length()), file));
+    }
+
+    /**
+     * The SDK's paginator ends at the first page without a token, even if that page is truncated,
+     * and does not notice a repeated token.
+     */
+    private void listKeys(String prefix, @Nullable String delimiter, Consumer<S3File> consumer) {
+      Set<String> usedTokens = new HashSet<>();
       String token = null;
       do {
         ListObjectsV2Request request =
             ListObjectsV2Request.builder()
                 .bucket(bucket)
                 .prefix(prefix)
+                .delimiter(delimiter)
                 .continuationToken(token)
                 .build();
         ListObjectsV2Response page =
             Retries.runTransfer(
                 getLocation(), () -> sendRequest(() -> client.listObjectsV2(request)));
-        page.contents()
-            .forEach(
-                object ->
-                    consumer.accept(
-                        Map.entry(
-                            object.key().substring(prefix.length()),
-                            new S3File(
-                                bucket,
-                                object.key(),
-                                formatRevision(object.size(), object.eTag())))));
-        token = page.nextContinuationToken();
+        if (token != null && page.isTruncated() == null && page.contents().isEmpty()) {
+          throw createListingError("a further page is no listing");
+        }
+        token = findNextToken(page);
+        if (token != null && !token.isEmpty() && !usedTokens.add(token)) {
+          throw createListingError("the server repeats a continuation token");
+        }
+        for (S3Object object : page.contents()) {
+          if (object.key().startsWith(prefix)) {
+            Optional<String> revision =
+                formatRevision(object.size(), object.eTag(), object.lastModified());
+            consumer.accept(new S3File(bucket, object.key(), revision.orElse(null)));
+          }
+        }
+        if (token != null && token.isEmpty()) {
+          throw createListingError(
+              "a truncated page has no continuation token, as from a server without ListObjectsV2");
+        }
       } while (token != null);
+    }
+
+    /** Returns null after the last page, and an empty string if a truncated page has no token. */
+    private static @Nullable String findNextToken(ListObjectsV2Response page) {
+      String token = Objects.requireNonNullElse(page.nextContinuationToken(), "");
+      return Objects.requireNonNullElse(page.isTruncated(), !token.isEmpty()) ? token : null;
+    }
+
+    private KelvinException createListingError(String reason) {
+      return new KelvinException(
+          ErrorCode.INVALID_INPUT,
+          "%s: the listing is incomplete: %s; list the objects in a --manifest"
+              .formatted(getLocation(), reason));
     }
 
     /** Omits the server's message, which can quote the access key and the signed request. */
@@ -136,7 +196,11 @@ final class S3Store implements AutoCloseable {
       } catch (S3Exception failure) {
         String code = Objects.requireNonNullElse(failure.awsErrorDetails().errorCode(), "");
         String hint = failure.statusCode() == 403 && isAnonymous ? " (no credentials are set)" : "";
-        throw Retries.classifyStatus(getLocation(), failure.statusCode(), code + hint, 0);
+        Optional<String> retryAfter =
+            failure.awsErrorDetails().sdkHttpResponse().firstMatchingHeader("Retry-After");
+        throw Retries.classifyStatus(getLocation(), failure.statusCode(), code + hint, retryAfter);
+      } catch (UncheckedIOException failure) {
+        throw failure.getCause();
       } catch (SdkException failure) {
         if (failure.getCause() != null) {
           throw new IOException(failure.getMessage(), failure);
@@ -208,8 +272,11 @@ final class S3Store implements AutoCloseable {
     return new S3File(parts[0], parts.length == 2 ? parts[1] : "", null);
   }
 
-  private static String formatRevision(Long length, String entityTag) {
-    return length + " " + entityTag;
+  /** A listing has milliseconds, and a header only seconds. */
+  private static Optional<String> formatRevision(
+      @Nullable Long length, @Nullable String entityTag, @Nullable Instant modificationTime) {
+    return Responses.formatRevision(
+        length, entityTag, modificationTime == null ? null : modificationTime.getEpochSecond());
   }
 
   @Override

@@ -8,18 +8,33 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tileId null for the file's name
  * @param time an ISO 8601 instant for all readings
- * @param bands in the file's order; empty if nothing is stated
+ * @param asset null unless a STAC item lists the file
  */
 public record SourceEntry(
-    SourceFile file, @Nullable String tileId, @Nullable String time, List<Band> bands) {
+    SourceFile file, @Nullable String tileId, @Nullable String time, @Nullable StacAsset asset) {
+  /**
+   * The asset {@code key} of an item.
+   *
+   * @param itemLocation names the item alone, without credentials, or is a placeholder
+   * @param bands in the file's order; a single entry is for them all
+   * @param collectionFailure why the item's collection could not be read
+   */
+  public record StacAsset(
+      String itemLocation, String key, List<Band> bands, @Nullable String collectionFailure) {}
+
   /**
    * The packing of one band of a raster.
    *
-   * @param scale null if neither a scale nor an offset is stated
+   * @param isScaledByCollection whether only the collection's {@code item_assets} has the scaling
    */
-  public record Band(@Nullable Double scale, double offset, @Nullable Double nodata) {}
+  public record Band(
+      @Nullable Double scale,
+      @Nullable Double offset,
+      List<Double> nodataValues,
+      @Nullable String dataType,
+      boolean isScaledByCollection) {}
 
   public static SourceEntry ofFile(SourceFile file) {
-    return new SourceEntry(file, null, null, List.of());
+    return new SourceEntry(file, null, null, null);
   }
 }

@@ -2,7 +2,6 @@ package io.kelvin.sources;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.List;
 import java.util.Optional;
 
 /**
@@ -20,6 +19,14 @@ public interface SourceFile {
   /** Returns the path or URL, without credentials. */
   String getLocation();
 
+  /**
+   * Returns the location with the query parameters that can select content. It can contain
+   * credentials, and is for hashing only.
+   */
+  default String getIdentity() {
+    return getLocation();
+  }
+
   /** Returns the last segment of the path, decoded. */
   String getName();
 
@@ -28,7 +35,4 @@ public interface SourceFile {
 
   /** The stream throws an {@link IOException} if it ends before its stated length. */
   Content openContent() throws IOException;
-
-  /** Returns the files of {@code names} in the same directory, or none if that is inaccessible. */
-  List<SourceFile> resolveSiblings(List<String> names);
 }

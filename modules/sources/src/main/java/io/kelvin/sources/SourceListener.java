@@ -8,4 +8,6 @@ public interface SourceListener {
 
   /** Reports a line, item or page that is left out; the listing goes on. */
   void addFailure(String name, KelvinException failure);
+
+  void addWarning(String name, String warning);
 }

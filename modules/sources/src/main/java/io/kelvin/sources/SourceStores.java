@@ -3,6 +3,8 @@ package io.kelvin.sources;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.Locale;
 import java.util.Map;
@@ -44,13 +46,11 @@ public final class SourceStores implements AutoCloseable {
   /**
    * Resolves a URL reference in the content of {@code base}. A remote document cannot name a local
    * file, which would otherwise be uploaded.
-   *
-   * @param postBody JSON to send to an HTTP link, or null for GET
    */
-  SourceFile resolveLink(SourceFile base, String reference, @Nullable String postBody) {
+  SourceFile resolveLink(SourceFile base, String reference, HttpStore.LinkOptions options) {
     boolean isHttp = reference.matches("(?is)https?://.*");
     if (base instanceof HttpStore.HttpFile http && (isHttp || !Urls.hasScheme(reference))) {
-      return http.resolveLink(reference, postBody);
+      return http.resolveLink(reference, options);
     }
     if (Urls.hasScheme(reference)) {
       SourceFile target = getFile(reference);
@@ -59,14 +59,27 @@ public final class SourceStores implements AutoCloseable {
             ErrorCode.INVALID_INPUT, base.getLocation() + " links to the local file " + reference);
       }
       return target instanceof HttpStore.HttpFile http
-          ? http.resolveLink(reference, postBody)
+          ? http.resolveLink(reference, options)
           : target;
     }
     if (base instanceof LocalFile(Path path)) {
-      return new LocalFile(path.resolveSibling(reference).normalize());
+      return new LocalFile(resolveLocalLink(path, reference));
     }
     Path bucketAndKey = Path.of(base.getLocation().substring("s3:/".length()));
     return getFile("s3:/" + bucketAndKey.resolveSibling(reference).normalize());
+  }
+
+  /** A link is percent-encoded, but common libraries write a local path as it is. */
+  private static Path resolveLocalLink(Path base, String reference) {
+    try {
+      Path literal = base.resolveSibling(reference).normalize();
+      return Files.exists(literal) || !reference.contains("%")
+          ? literal
+          : base.resolveSibling(Urls.parseReference("./" + reference).getPath().substring(2))
+              .normalize();
+    } catch (InvalidPathException _) {
+      throw new KelvinException(ErrorCode.INVALID_INPUT, reference + ": not a valid path");
+    }
   }
 
   /**
@@ -75,7 +88,7 @@ public final class SourceStores implements AutoCloseable {
    */
   public void listObjects(SourceFile prefix, BiConsumer<String, SourceFile> consumer) {
     if (prefix instanceof S3Store.S3File file) {
-      file.listObjects(entry -> consumer.accept(entry.getKey(), entry.getValue()));
+      file.listObjects(consumer);
     }
   }
 

@@ -4,12 +4,12 @@ import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,20 +19,27 @@ record StacAssets(SourceStores stores, @Nullable String assetKey, Predicate<Stri
   private static final Set<String> OTHER_ROLES =
       Set.of("thumbnail", "overview", "visual", "metadata");
 
-  /** The other formats state a time for each reading, and their own packing. */
-  private static final Pattern RASTER = Pattern.compile("(?i)^image/(tiff|jp2)|\\.(tiff?|jp2)$");
+  private static final Pattern RASTER =
+      Pattern.compile("(?i)^image/(tiff|jp2|vnd\\.stac\\.geotiff)");
 
-  SourceEntry selectEntry(SourceFile document, Map<String, Object> item) {
+  /** Stands for the URL of an item that only a search has returned. */
+  private static final String ITEM_PLACEHOLDER = "ITEM_URL";
+
+  /**
+   * @param isOwnDocument whether {@code document} has only this item
+   * @param definitionFinder returns the {@code item_assets} of the item's collection, or throws
+   */
+  SourceEntry selectEntry(
+      SourceFile document,
+      boolean isOwnDocument,
+      Map<String, Object> item,
+      Supplier<Map<String, Object>> definitionFinder) {
     Map<String, Object> assets = Json.getObject(item, "assets");
     String key = selectKey(assets);
     Map<String, Object> asset = Json.getObject(assets, key);
-    SourceFile file = stores.resolveLink(document, Json.getString(asset, "href"), null);
-    String tileId = Json.getString(item, "id") + "/" + key;
-    if (Stream.of(Json.getString(asset, "type", ""), Packaging.getUncompressedName(file.getName()))
-        .noneMatch(RASTER.asPredicate())) {
-      return new SourceEntry(file, tileId, null, List.of());
-    }
-    Map<String, Object> properties = Json.getObject(item, "properties");
+    SourceFile file =
+        stores.resolveLink(document, Json.getString(asset, "href"), HttpStore.LinkOptions.NONE);
+    Map<String, Object> properties = findObject(item, "properties");
     String time =
         Stream.of(asset, properties)
             .flatMap(fields -> Stream.of(fields.get("datetime"), fields.get("start_datetime")))
@@ -40,7 +47,36 @@ record StacAssets(SourceStores stores, @Nullable String assetKey, Predicate<Stri
             .map(value -> Json.asString(value, "datetime"))
             .findFirst()
             .orElse(null);
-    return new SourceEntry(file, tileId, time, parseBands(asset, properties));
+    Map<String, Object> definition = Map.of();
+    String collectionFailure = null;
+    try {
+      definition = findObject(definitionFinder.get(), key);
+    } catch (KelvinException failure) {
+      collectionFailure = failure.getMessage();
+    }
+    return new SourceEntry(
+        file,
+        Json.getString(item, "id") + "/" + key,
+        time,
+        new SourceEntry.StacAsset(
+            findItemLocation(document, isOwnDocument, item),
+            key,
+            new StacBands(asset, properties, definition).parseBands(),
+            collectionFailure));
+  }
+
+  /** A query may hold credentials, and without it the URL may name other items. */
+  private static String findItemLocation(
+      SourceFile document, boolean isOwnDocument, Map<String, Object> item) {
+    if (isOwnDocument && document.getIdentity().equals(document.getLocation())) {
+      return document.getLocation();
+    }
+    return StacReader.listLinks(item, "self").stream()
+        .map(link -> Json.getString(link, "href", ""))
+        .filter(href -> Urls.hasScheme(href) && !href.contains("?"))
+        .map(Urls::removeCredentials)
+        .findFirst()
+        .orElse(ITEM_PLACEHOLDER);
   }
 
   private String selectKey(Map<String, Object> assets) {
@@ -70,37 +106,8 @@ record StacAssets(SourceStores stores, @Nullable String assetKey, Predicate<Stri
                 || RASTER.matcher(Json.getString(asset, "type", "")).find()));
   }
 
-  /** STAC 1.0 has {@code raster:bands}. In 1.1, a band inherits from its asset and item. */
-  private static List<SourceEntry.Band> parseBands(
-      Map<String, Object> asset, Map<String, Object> properties) {
-    if (asset.containsKey("raster:bands")) {
-      return getObjects(asset, "raster:bands").stream().map(band -> parseBand(band, "")).toList();
-    }
-    List<Map<String, Object>> bands = getObjects(asset, "bands");
-    return (bands.isEmpty() ? List.of(Map.<String, Object>of()) : bands)
-        .stream()
-            .map(
-                band -> {
-                  Map<String, Object> fields = new HashMap<>(properties);
-                  fields.putAll(asset);
-                  fields.putAll(band);
-                  return parseBand(fields, "raster:");
-                })
-            .toList();
-  }
-
-  private static SourceEntry.Band parseBand(Map<String, Object> band, String prefix) {
-    boolean isScaled = band.get(prefix + "scale") != null || band.get(prefix + "offset") != null;
-    // The texts "nan", "inf" and "-inf" name values that are always missing.
-    Object stated = band.get("nodata");
-    Double nodata =
-        stated == null || String.valueOf(stated).matches("(?i)nan|[-+]?inf")
-            ? null
-            : Json.asDouble(stated, "nodata");
-    return new SourceEntry.Band(
-        isScaled ? Json.getDouble(band, prefix + "scale", 1) : null,
-        Json.getDouble(band, prefix + "offset", 0),
-        nodata);
+  static Map<String, Object> findObject(Map<String, Object> object, String key) {
+    return object.get(key) == null ? Map.of() : Json.getObject(object, key);
   }
 
   static List<Map<String, Object>> getObjects(Map<String, Object> object, String key) {

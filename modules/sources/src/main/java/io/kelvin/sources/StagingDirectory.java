@@ -15,8 +15,8 @@ import java.util.Optional;
 import org.apache.commons.io.file.PathUtils;
 
 /**
- * A temporary directory for the downloaded and unpacked files of one source, of bounded size. It
- * contains no symbolic links. One thread at a time may write to it.
+ * A temporary directory for the downloaded and unpacked files of one source, of bounded size. A
+ * symbolic link in it leads to a regular file in it. One thread at a time may write to it.
  */
 public final class StagingDirectory implements AutoCloseable {
   /**
@@ -49,38 +49,43 @@ public final class StagingDirectory implements AutoCloseable {
 
   /** Downloads {@code file} unless it is local, and decompresses it unless it is an archive. */
   public StagedFile stageFile(SourceFile file) {
-    StagedFile fetched = fetchFile(file);
+    StagedFile fetched = fetchFile(file, file.getName());
     Packaging packaging = Packaging.findByName(file.getName());
-    if (packaging == Packaging.NONE || packaging.isArchive()) {
-      return fetched;
-    }
+    return packaging == Packaging.NONE || packaging.isArchive()
+        ? fetched
+        : decompressFile(fetched, packaging, Packaging.getUncompressedName(file.getName()));
+  }
+
+  /** Puts {@code sidecar}, decompressed, beside the staged file as {@code name}. */
+  public StagedFile stageSidecar(SourceFile sidecar, String name) {
+    Packaging packaging = Packaging.findByName(sidecar.getName());
+    return packaging == Packaging.NONE
+        ? downloadFile(sidecar, name)
+        : decompressFile(fetchFile(sidecar, name + ".download"), packaging, name);
+  }
+
+  private StagedFile decompressFile(StagedFile fetched, Packaging packaging, String name) {
     try (InputStream compressed = Files.newInputStream(fetched.path());
         InputStream stream = packaging.decompressStream(compressed)) {
-      String name = Packaging.getUncompressedName(file.getName());
       return new StagedFile(writeFile(name, stream), fetched.revision());
     } catch (IOException failure) {
       throw createUnpackError(failure);
     }
   }
 
-  /** Puts {@code sidecar} beside the staged file, and returns its revision. */
-  public Optional<String> stageSidecar(SourceFile sidecar) {
-    return downloadFile(sidecar).revision();
-  }
-
-  private StagedFile fetchFile(SourceFile file) {
+  private StagedFile fetchFile(SourceFile file, String name) {
     return file instanceof LocalFile(Path path)
         ? new StagedFile(path, Retries.runTransfer(location, file::fetchRevision))
-        : downloadFile(file);
+        : downloadFile(file, name);
   }
 
-  private StagedFile downloadFile(SourceFile file) {
+  private StagedFile downloadFile(SourceFile file, String name) {
     return Retries.runTransfer(
         file.getLocation(),
         () -> {
           SourceFile.Content content = file.openContent();
           try (InputStream stream = content.stream()) {
-            return new StagedFile(writeFile(file.getName(), stream), content.revision());
+            return new StagedFile(writeFile(name, stream), content.revision());
           }
         });
   }

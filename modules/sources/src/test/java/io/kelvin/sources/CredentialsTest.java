@@ -37,6 +37,11 @@ class CredentialsTest {
   @CsvSource({
     "https://ada:p@ss@host/a@b.nc?signature=x#y, https://host/a@b.nc",
     "http://host:8080/a.nc, http://host:8080/a.nc",
+    "http://ada:first/second@host/a.nc, http://host/a.nc",
+    "http://ada:/first?second#third@host/a.nc, http://host/a.nc",
+    "s3://KEYID:123/second@bucket/a.nc, s3://bucket/a.nc",
+    "s3://bucket/a@b.nc, s3://bucket/a@b.nc",
+    "http://[::1]:80/a@b.nc?mail=a@b, http://[::1]:80/a@b.nc",
     "/data/what?.nc, /data/what?.nc"
   })
   void removesCredentialsOfUrlsOnly(String text, String expected) {

@@ -8,6 +8,7 @@ import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
 import io.kelvin.ingest.IngestOptions;
 import io.kelvin.ingest.layout.Layout;
+import io.kelvin.ingest.layout.Statements;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -92,6 +93,7 @@ final class FileFlags {
     return new FileOpener(
         parseFlags(arguments),
         readLayout(arguments),
+        Statements.NONE,
         datasetLayouts,
         savesLayouts,
         arguments.has(FOOTPRINTS),

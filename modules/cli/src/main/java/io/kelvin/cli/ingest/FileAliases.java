@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 
 /** Keeps one path of each file that symbolic or hard links give several. */
 final class FileAliases {
@@ -23,7 +24,8 @@ final class FileAliases {
    * Returns {@code paths} without aliases. A file keeps its own name in preference to a link's.
    * With {@code namesGiveTimes}, it keeps one path of each name.
    */
-  static List<Path> removeAliases(List<Path> paths, boolean namesGiveTimes, Terminal terminal) {
+  static List<Path> removeAliases(
+      List<Path> paths, boolean namesGiveTimes, Function<Path, String> labels, Terminal terminal) {
     Map<Object, List<Path>> pathsByFile = new LinkedHashMap<>();
     paths.forEach(
         path -> pathsByFile.computeIfAbsent(getFileKey(path), _ -> new ArrayList<>()).add(path));
@@ -48,7 +50,8 @@ final class FileAliases {
       keptPaths.addAll(kept);
       aliases.stream()
           .filter(path -> !kept.contains(path))
-          .forEach(path -> aliasNotes.add(path + " for " + kept.getFirst()));
+          .forEach(
+              path -> aliasNotes.add(labels.apply(path) + " for " + labels.apply(kept.getFirst())));
     }
     if (!aliasNotes.isEmpty()) {
       terminal.printNote(

@@ -7,12 +7,16 @@ import io.kelvin.ingest.TileReader;
 import io.kelvin.ingest.TileSource;
 import io.kelvin.ingest.layout.Layout;
 import io.kelvin.ingest.layout.LayoutRequest;
+import io.kelvin.ingest.layout.Statements;
 import io.kelvin.ingest.layout.TimeExpression;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param flags what the flags state
  * @param layoutFile what {@code --layout} states; the flags take precedence
+ * @param statements what the file's source states
  * @param datasetLayouts null if the command has no dataset
  * @param savesLayouts whether the command has {@code --save-layout}
  * @param storesFootprints whether the command has {@code --footprints}
@@ -28,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 public record FileOpener(
     Layout flags,
     Layout layoutFile,
+    Statements statements,
     @Nullable DatasetLayouts datasetLayouts,
     boolean savesLayouts,
     boolean storesFootprints,
@@ -62,20 +68,36 @@ public record FileOpener(
     return storesFootprints ? source.addFootprints() : source;
   }
 
-  /** Returns this opener with each of {@code defaults} that no flag and no layout file states. */
-  FileOpener withDefaultFlags(IngestOptions defaults) {
-    IngestOptions stated = layoutFile.options();
-    IngestOptions omitted =
-        defaults
-            .selectOmittedPacking(stated, _ -> true)
-            .withTime(stated.time() == null ? defaults.time() : null);
-    Layout merged = flags.withOptions(flags.options().withDefaults(omitted));
+  /** Returns the opener of one file, whose name gives {@code nameTime} as a flag would. */
+  FileOpener withSource(@Nullable String nameTime, Statements sourceStatements) {
     return new FileOpener(
-        merged, layoutFile, datasetLayouts, savesLayouts, storesFootprints, commandWords);
+        nameTime == null ? flags : flags.withOptions(flags.options().withTime(nameTime)),
+        layoutFile,
+        sourceStatements,
+        datasetLayouts,
+        savesLayouts,
+        storesFootprints,
+        commandWords);
   }
 
   LayoutRequest createRequest() {
-    return new LayoutRequest(flags.withDefaults(layoutFile), getSavedLayouts(), commandWords);
+    return new LayoutRequest(flags, layoutFile, getSavedLayouts(), statements, commandWords);
+  }
+
+  /** Returns everything but the file's bytes that decides how it is read, as JSON values. */
+  List<Object> describeLayers() {
+    return List.of(
+        flags.toJson(),
+        layoutFile.toJson(),
+        getSavedLayouts().stream().map(Layout::toJson).toList(),
+        "%s %s %s %s"
+            .formatted(
+                statements.origin(),
+                statements.time(),
+                statements.bands(),
+                statements.lookupFailure() != null),
+        savesLayouts,
+        storesFootprints);
   }
 
   /** Saves the layout of {@code source}, which has been read, if the command asks for that. */
@@ -91,20 +113,61 @@ public record FileOpener(
    * flag is no part of a new tile's identity, and any subset of the flags may be part of a stored
    * tile's.
    */
-  List<String> listOptionsTexts() {
-    List<IngestOptions> subsets = new ArrayList<>(List.of(flags.options()));
+  List<String> listOptionsTexts(boolean isGeoTiff) {
+    String time = statements.findTime(isGeoTiff ? Layout.GEOTIFF : Layout.NETCDF);
+    // A tile has the same bytes if it was stored before a statement that its file repeats was read.
+    return Stream.of(
+            isGeoTiff ? statements.bands() : List.<Statements.Band>of(), List.<Statements.Band>of())
+        .map(bands -> createHashedOptions(time, bands))
+        .flatMap(options -> listVariants(options).stream())
+        .map(IngestOptions::toString)
+        .distinct()
+        .toList();
+  }
+
+  /**
+   * Returns the flags, with each kind of statement that they and the layout file lack altogether.
+   * The content hashes of stored tiles fix this form. It has no effect on how a file is read.
+   */
+  private IngestOptions createHashedOptions(@Nullable String time, List<Statements.Band> bands) {
+    Map<String, List<Double>> fillValues = new HashMap<>();
+    Map<String, IngestOptions.Scale> scales = new HashMap<>();
+    for (int index = 0; index < bands.size(); index++) {
+      Statements.Band band = bands.get(index);
+      String key = bands.size() == 1 ? IngestOptions.ALL_VARIABLES : "band_" + (index + 1);
+      if (!band.fillValues().isEmpty()) {
+        fillValues.put(key, band.fillValues());
+      }
+      if (band.scale() != null || band.offset() != null) {
+        scales.put(
+            key,
+            new IngestOptions.Scale(
+                Objects.requireNonNullElse(band.scale(), 1.0),
+                Objects.requireNonNullElse(band.offset(), 0.0)));
+      }
+    }
+    IngestOptions own = flags.options();
+    IngestOptions stated = flags.withDefaults(layoutFile).options();
+    return new IngestOptions(
+        own.lat(),
+        own.lon(),
+        stated.time() == null ? time : own.time(),
+        own.variables(),
+        stated.fillValues().isEmpty() ? fillValues : own.fillValues(),
+        own.validRanges(),
+        stated.scales().isEmpty() ? scales : own.scales(),
+        own.assumesComplete());
+  }
+
+  private List<IngestOptions> listVariants(IngestOptions options) {
+    List<IngestOptions> subsets = new ArrayList<>(List.of(options));
     for (UnaryOperator<IngestOptions> removal : FLAG_REMOVALS) {
       subsets.addAll(subsets.stream().map(removal).toList());
     }
-    List<IngestOptions> variants;
     if (savesLayouts) {
-      variants = subsets.reversed();
-    } else if (getSavedLayouts().isEmpty()) {
-      variants = List.of(flags.options());
-    } else {
-      variants = List.of(flags.options(), subsets.getLast());
+      return subsets.reversed();
     }
-    return variants.stream().map(IngestOptions::toString).distinct().toList();
+    return getSavedLayouts().isEmpty() ? List.of(options) : List.of(options, subsets.getLast());
   }
 
   private List<Layout> getSavedLayouts() {

@@ -42,6 +42,10 @@ public final class GroupedNames {
     return new GroupedNames(null);
   }
 
+  boolean ignoresDataset() {
+    return storedSourcesSupplier == null;
+  }
+
   public static GroupedNames forDataset(KelvinClient client, String dataset) {
     return new GroupedNames(
         () -> {

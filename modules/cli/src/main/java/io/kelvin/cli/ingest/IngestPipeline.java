@@ -17,6 +17,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -101,14 +102,15 @@ public final class IngestPipeline {
   }
 
   /**
-   * Blocks until a thread is free. The future completes once the tile's outcome is printed.
+   * Blocks until a thread is free. The future completes with true once the tile's outcome is
+   * printed, or with false after a {@link Postponement}.
    *
    * @param isInBatch see {@link ConflictOptions}
    */
-  CompletableFuture<?> submitTile(TileInput input, Predicate<String> isInBatch) {
-    var options = new ConflictOptions(replace && input.mayReplace(), keepBoth, isInBatch);
+  CompletableFuture<Boolean> submitTile(TileInput input, Predicate<String> isInBatch) {
+    var options = new ConflictOptions(replace, keepBoth, isInBatch);
     threadSlots.acquireUninterruptibly();
-    return CompletableFuture.runAsync(() -> ingestTile(input, options), threads)
+    return CompletableFuture.supplyAsync(() -> ingestTile(input, options), threads)
         .whenComplete((_, _) -> threadSlots.release());
   }
 
@@ -118,24 +120,32 @@ public final class IngestPipeline {
     report.addFailure(name, failure);
   }
 
+  void reportWarning(String name, String warning) {
+    report.addWarning(name, warning);
+  }
+
   /** Waits for the submitted tiles, prints the totals, and returns the exit status. */
   int finish() {
     threads.close();
     return report.finish();
   }
 
-  private void ingestTile(TileInput input, ConflictOptions options) {
+  private boolean ingestTile(TileInput input, ConflictOptions options) {
     String tileId = input.getTileId();
     try {
       Optional<Map<String, Object>> unchangedTile = input.findUnchangedTile();
       if (unchangedTile.isPresent()) {
         report.addUnchangedTile(unchangedTile.get());
-        return;
+        return true;
       }
+      checkNoFatalFailure();
+      Function<TileInput.Sender, Map<String, Object>> target = input.prepareUpload(options);
       int attempt = 1;
-      while (!uploadTile(input, options, attempt < MAX_ATTEMPT_COUNT)) {
+      while (!uploadTile(input, target, attempt < MAX_ATTEMPT_COUNT)) {
         attempt++;
       }
+    } catch (Postponement _) {
+      return false;
     } catch (OutOfMemoryError failure) {
       String message =
           "the file does not fit in the heap of %s; select fewer --variables, or raise --memory"
@@ -146,10 +156,12 @@ public final class IngestPipeline {
       recordFatalFailure(error);
       report.addFailure(tileId, error);
     }
+    return true;
   }
 
   /** Returns false if the tile must be read again, for other variable names or another format. */
-  private boolean uploadTile(TileInput input, ConflictOptions options, boolean canRetry) {
+  private boolean uploadTile(
+      TileInput input, Function<TileInput.Sender, Map<String, Object>> target, boolean canRetry) {
     try (var reservation = heapBudget.createReservation()) {
       checkNoFatalFailure();
       TileFormat format = TileFormat.findLatest(uploader.getTileFormatVersion());
@@ -159,7 +171,8 @@ public final class IngestPipeline {
       reservation.shrink(upload.tile().bytes().length);
       checkNoFatalFailure(); // this tile may have waited for the heap of a tile that has failed
       try {
-        Map<String, Object> acknowledgement = sendTile(input, upload, options);
+        Map<String, Object> acknowledgement =
+            target.apply((tileId, options) -> sendTile(input, tileId, upload, options));
         report.addAcknowledgement(acknowledgement, upload.tile());
         input.recordVersion(Json.getLong(acknowledgement, "version"));
         return true;
@@ -182,7 +195,8 @@ public final class IngestPipeline {
     return format == TileFormat.VERSION_1
         ? null
         : uploader
-            .findContentHash(input.getTileId())
+            .findTile(input.getTileId())
+            .map(tile -> Json.getString(tile, "content_hash"))
             .filter(TileUpload::isVersionOneHash)
             .orElse(null);
   }
@@ -208,14 +222,14 @@ public final class IngestPipeline {
 
   /** After a conflict, looks for the same tile under the input's other options texts. */
   private Map<String, Object> sendTile(
-      TileInput input, TileUpload upload, ConflictOptions options) {
+      TileInput input, String tileId, TileUpload upload, ConflictOptions options) {
     byte[] bytes = upload.tile().bytes();
     Iterator<String> otherTexts = input.listOptionsTexts().listIterator(1);
     String contentHash = upload.contentHash();
     while (true) {
       try {
         return uploader.uploadTile(
-            input.getTileId(), bytes, contentHash, upload.metadata(), input.getLocation(), options);
+            tileId, bytes, contentHash, upload.metadata(), input.getLocation(), options);
       } catch (KelvinException failure) {
         if (failure.getCode() != ErrorCode.CONFLICT || !otherTexts.hasNext()) {
           throw failure;

@@ -7,6 +7,7 @@ import io.kelvin.core.KelvinException;
 import io.kelvin.ingest.geotiff.Sidecars;
 import io.kelvin.sources.LocalFile;
 import io.kelvin.sources.SourceEntry;
+import io.kelvin.sources.SourceFile;
 import java.io.IOException;
 import java.nio.file.FileSystemLoopException;
 import java.nio.file.FileVisitOption;
@@ -67,12 +68,13 @@ public final class InputFiles {
   /** Lists the files that were extracted into {@code directory} from an archive. */
   static List<Source> listMembers(
       Path directory,
-      String archiveLocation,
+      SourceFile archive,
       Optional<String> archiveRevision,
       @Nullable String explicitTileId,
       boolean namesGiveTimes,
       Terminal terminal)
       throws IOException {
+    String archiveLocation = archive.getLocation();
     var listing =
         new InputFiles(
             path -> archiveLocation + "!/" + directory.relativize(path), namesGiveTimes, terminal);
@@ -81,8 +83,7 @@ public final class InputFiles {
     for (Source source : listing.createSources(archiveLocation, explicitTileId)) {
       Path path = ((LocalFile) source.getFile()).path();
       var member =
-          new Source.Member(
-              archiveLocation, archiveRevision, directory.relativize(path).toString());
+          new Source.Member(archive, archiveRevision, directory.relativize(path).toString());
       KelvinException failure =
           source.isArchive()
               ? listing.createError(path, "an archive within an archive is not opened; extract it")
@@ -98,7 +99,7 @@ public final class InputFiles {
 
   private List<Source> createSources(String location, @Nullable String explicitTileId)
       throws IOException {
-    List<Path> files = FileAliases.removeAliases(listedFiles, namesGiveTimes, terminal);
+    List<Path> files = FileAliases.removeAliases(listedFiles, namesGiveTimes, labels, terminal);
     if (files.isEmpty()) {
       throw createEmptyError(location);
     }
@@ -108,7 +109,7 @@ public final class InputFiles {
     Map<String, Path> firstFiles = new HashMap<>();
     List<Source> sources = new ArrayList<>();
     for (Path file : files) {
-      var entry = new SourceEntry(new LocalFile(file), explicitTileId, null, List.of());
+      var entry = new SourceEntry(new LocalFile(file), explicitTileId, null, null);
       String name = entry.file().getName();
       Path firstFile = firstFiles.get(name);
       KelvinException failure = null;

@@ -5,42 +5,52 @@ import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Takes a time in UTC from a file's name, by a pattern such as {@code _%Y%m%d_}. */
 public final class NameTimePattern {
   private static final Map<String, Integer> DIGIT_COUNTS =
       Map.of("Y", 4, "m", 2, "d", 2, "j", 3, "H", 2, "M", 2, "S", 2);
-  private static final Pattern TOKEN = Pattern.compile("(?s)%(.?)|(\\*+)|[^%*]+");
+  private static final Pattern TOKEN = Pattern.compile("(?s)%(.?)|[^%]+");
   private static final Pattern FIELD_SETS = Pattern.compile("Y|Ym|Y(md|j)(H|HM|HMS)?");
 
   private final String text;
   private final Set<String> fields = new HashSet<>();
-  private final Pattern pattern;
+
+  /** The parts between the wildcards. */
+  private final List<Segment> segments = new ArrayList<>();
+
+  private record Segment(Pattern pattern, boolean startsWithField) {}
 
   public NameTimePattern(String text) {
     this.text = text;
-    // A leading field must not begin within a number.
-    StringBuilder regex = new StringBuilder(text.startsWith("%") ? "(?<!\\d)" : "");
-    TOKEN.matcher(text).results().forEach(token -> regex.append(translateToken(token)));
+    for (String part : text.split("\\*+", -1)) {
+      StringBuilder regex = new StringBuilder();
+      TOKEN.matcher(part).results().forEach(token -> regex.append(translateToken(token)));
+      segments.add(new Segment(Pattern.compile(regex.toString()), regex.indexOf("(?<") == 0));
+    }
     List<String> orderedFields =
         List.of("Y", "m", "d", "j", "H", "M", "S").stream().filter(fields::contains).toList();
     if (!FIELD_SETS.matcher(String.join("", orderedFields)).matches()) {
       throw createError("needs %Y, and with each further field the larger ones");
     }
-    pattern = Pattern.compile(regex.toString());
   }
 
   private String translateToken(MatchResult token) {
     String field = token.group(1);
     if (field == null) {
-      return token.group(2) == null ? Pattern.quote(token.group()) : ".*?";
+      return Pattern.quote(token.group());
     }
     if (field.equals("%")) {
       return "%";
@@ -53,13 +63,8 @@ public final class NameTimePattern {
 
   /** Fails unless {@code fileName} has exactly one time. */
   Instant findTime(String fileName) {
-    List<Instant> times =
-        pattern
-            .matcher(fileName)
-            .results()
-            .flatMap(match -> convertMatch(match).stream())
-            .distinct()
-            .toList();
+    SequencedSet<Instant> times = new LinkedHashSet<>();
+    addTimes(fileName, 0, 0, Map.of(), times);
     if (times.isEmpty()) {
       throw createError("matches no valid time in " + fileName);
     }
@@ -70,23 +75,59 @@ public final class NameTimePattern {
     return times.getFirst();
   }
 
-  private Optional<Instant> convertMatch(MatchResult match) {
+  /** Adds the time of every match of the segments from {@code segmentIndex}, overlapping or not. */
+  private void addTimes(
+      String name,
+      int segmentIndex,
+      int startIndex,
+      Map<String, Integer> values,
+      Set<Instant> times) {
+    if (segmentIndex == segments.size()) {
+      convertValues(values).ifPresent(times::add);
+      return;
+    }
+    Segment segment = segments.get(segmentIndex);
+    Matcher match = segment.pattern.matcher(name);
+    boolean isFirstMatch = true;
+    for (int index = startIndex;
+        index <= name.length() && match.find(index);
+        index = match.start() + 1) {
+      // A field begins within a number only in the nearest match after a wildcard.
+      boolean splitsNumber =
+          segment.startsWithField
+              && match.start() > 0
+              && Character.isDigit(name.charAt(match.start() - 1));
+      if (!splitsNumber || (isFirstMatch && segmentIndex > 0)) {
+        Map<String, Integer> extended = new HashMap<>(values);
+        match
+            .namedGroups()
+            .keySet()
+            .forEach(field -> extended.put(field, Integer.valueOf(match.group(field))));
+        addTimes(name, segmentIndex + 1, match.end(), extended, times);
+      }
+      if (match.groupCount() == 0) {
+        return; // A later match of plain text leaves the other segments less to match.
+      }
+      isFirstMatch = false;
+    }
+  }
+
+  private static Optional<Instant> convertValues(Map<String, Integer> values) {
     try {
-      int year = getField(match, "Y", 0);
+      int year = values.getOrDefault("Y", 0);
       LocalDate date =
-          fields.contains("j")
-              ? LocalDate.ofYearDay(year, getField(match, "j", 1))
-              : LocalDate.of(year, getField(match, "m", 1), getField(match, "d", 1));
+          values.containsKey("j")
+              ? LocalDate.ofYearDay(year, values.get("j"))
+              : LocalDate.of(year, values.getOrDefault("m", 1), values.getOrDefault("d", 1));
       return Optional.of(
-          date.atTime(getField(match, "H", 0), getField(match, "M", 0), getField(match, "S", 0))
+          date.atTime(
+                  values.getOrDefault("H", 0),
+                  values.getOrDefault("M", 0),
+                  values.getOrDefault("S", 0))
               .toInstant(ZoneOffset.UTC));
     } catch (DateTimeException _) {
       return Optional.empty();
     }
-  }
-
-  private int getField(MatchResult match, String field, int defaultValue) {
-    return fields.contains(field) ? Integer.parseInt(match.group(field)) : defaultValue;
   }
 
   private RuntimeException createError(String reason) {

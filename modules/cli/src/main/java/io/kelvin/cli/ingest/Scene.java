@@ -8,6 +8,7 @@ import io.kelvin.ingest.FileLabel;
 import io.kelvin.ingest.IngestOptions;
 import io.kelvin.ingest.TileSource;
 import io.kelvin.ingest.layout.Layout;
+import io.kelvin.ingest.layout.Statements;
 import io.kelvin.sources.LocalFile;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,7 +29,7 @@ record Scene(List<Member> members) {
   Optional<String> fetchRevision() {
     Optional<String> combined = Optional.of("scene");
     for (Member member : members) {
-      Optional<String> own = SourceRevisions.fetchRevision(member.source);
+      Optional<String> own = SourceRevisions.fetchImageRevision(member.source);
       combined = combined.flatMap(text -> own.map(added -> text + " " + member.name + "=" + added));
     }
     return combined;
@@ -80,21 +81,30 @@ record Scene(List<Member> members) {
   private static TileSource openMember(FileOpener opener, Member member, boolean storesFootprints) {
     SceneProduct.Band band = member.band;
     IngestOptions stated = opener.flags().options();
-    var options =
-        new IngestOptions(
-            null,
-            null,
-            stated.time(),
-            List.of(FILE_VARIABLE_NAME),
-            Map.of(FILE_VARIABLE_NAME, List.of(band.fillValue())),
-            Map.of(),
-            band.scale() == null ? Map.of() : Map.of(FILE_VARIABLE_NAME, band.scale()),
-            stated.assumesComplete());
+    IngestOptions options =
+        IngestOptions.DEFAULTS
+            .withTime(stated.time() != null ? stated.time() : opener.statements().time())
+            .withVariables(List.of(FILE_VARIABLE_NAME))
+            .withAssumedCompleteness(stated.assumesComplete());
+    IngestOptions.Scale scale = band.scale();
+    var packing =
+        new Statements.Band(
+            scale == null ? null : scale.factor(),
+            scale == null ? null : scale.offset(),
+            List.of(band.fillValue()),
+            band.dataType(),
+            true);
     // GDAL's copy of a scaling must not apply to flags, and the product's replaces it otherwise.
     Layout layout = Layout.fromOptions(options).withCopiedScaling("ignore");
     String location = member.source.getLocation();
     return new FileOpener(
-            layout, Layout.EMPTY, null, false, storesFootprints, opener.commandWords())
+            layout,
+            Layout.EMPTY,
+            Statements.ofProduct(packing),
+            null,
+            false,
+            storesFootprints,
+            opener.commandWords())
         .openFile(((LocalFile) member.source.getFile()).path(), new FileLabel(location, location));
   }
 

@@ -41,6 +41,10 @@ public record SceneJoiner(List<String> bandNames) {
         filesBySceneId
             .computeIfAbsent(match.get().sceneId(), _ -> new LinkedHashMap<>())
             .put(match.get(), source);
+      } else if (match.isPresent()) {
+        // A second file of one band makes the scene's id ambiguous; see CommandTiles.
+        var entry = new SourceEntry(source.getFile(), match.get().sceneId(), null, null);
+        joined.add(new Source(entry, source.failure(), source.member(), null));
       } else {
         joined.add(refuseSingleFile(source));
       }
@@ -80,7 +84,7 @@ public record SceneJoiner(List<String> bandNames) {
     }
     Source first =
         members.isEmpty() ? files.values().iterator().next() : members.getFirst().source();
-    var entry = new SourceEntry(first.getFile(), scene.sceneId(), null, List.of());
+    var entry = new SourceEntry(first.getFile(), scene.sceneId(), null, null);
     if (!missingBands.isEmpty()) {
       KelvinException failure =
           Arguments.createError(

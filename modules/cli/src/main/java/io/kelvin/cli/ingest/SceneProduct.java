@@ -19,8 +19,9 @@ import org.jspecify.annotations.Nullable;
  * @param fileName has the scene's id and the band's suffix as its groups
  */
 record SceneProduct(Pattern fileName, Map<String, Band> bandsByName) {
-  /** The {@code scale} of flags is null. */
-  record Band(String suffix, @Nullable Scale scale, double fillValue, String units) {}
+  /** The {@code scale} of flags is null. {@code dataType} is that of the original files. */
+  record Band(
+      String suffix, String dataType, @Nullable Scale scale, double fillValue, String units) {}
 
   record Match(SceneProduct product, String sceneId, String suffix) {}
 
@@ -53,28 +54,32 @@ record SceneProduct(Pattern fileName, Map<String, Band> bandsByName) {
   /** Collection 2, Level 2. The scaling of Level 1 is in each scene's metadata file. */
   private static SceneProduct createLandsat(
       String satellites, String suffixes, String thermalSuffix) {
-    Map<String, Band> bands = createReflectances(suffixes, new Scale(2.75e-5, -0.2), 0);
-    bands.put("surface_temperature", new Band(thermalSuffix, new Scale(0.00341802, 149), 0, "K"));
-    bands.put("qa_pixel", new Band("QA_PIXEL", null, 1, ""));
+    Map<String, Band> bands = createReflectances(suffixes, "uint16", new Scale(2.75e-5, -0.2), 0);
+    bands.put(
+        "surface_temperature",
+        new Band(thermalSuffix, "uint16", new Scale(0.00341802, 149), 0, "K"));
+    bands.put("qa_pixel", new Band("QA_PIXEL", "uint16", null, 1, ""));
     String sceneId = satellites + "_L2S[PR]_\\d{6}_\\d{8}_\\d{8}_02_\\w\\w";
     return new SceneProduct(Pattern.compile("(" + sceneId + ")_(\\w+)\\.(?i:tiff?)"), bands);
   }
 
   private static SceneProduct createHls(String sensor, String suffixes) {
-    Map<String, Band> bands = createReflectances(suffixes, new Scale(1e-4, 0), -9999);
-    bands.put("fmask", new Band("Fmask", null, 255, ""));
+    Map<String, Band> bands = createReflectances(suffixes, "int16", new Scale(1e-4, 0), -9999);
+    bands.put("fmask", new Band("Fmask", "uint8", null, 255, ""));
     String sceneId = "HLS\\." + sensor + "\\.T\\w{5}\\.\\d{7}T\\d{6}\\.v2\\.0";
     return new SceneProduct(Pattern.compile("(" + sceneId + ")\\.(\\w+)\\.(?i:tiff?)"), bands);
   }
 
   /** {@code suffixes} follows {@link #REFLECTANCE_NAMES}, with "-" for a band that is absent. */
   private static Map<String, Band> createReflectances(
-      String suffixes, Scale scale, double fillValue) {
+      String suffixes, String dataType, Scale scale, double fillValue) {
     Map<String, Band> bands = new HashMap<>();
     List<String> words = Arrays.asList(suffixes.split(" ", -1));
     for (int index = 0; index < words.size(); index++) {
       if (!words.get(index).equals("-")) {
-        bands.put(REFLECTANCE_NAMES.get(index), new Band(words.get(index), scale, fillValue, "1"));
+        bands.put(
+            REFLECTANCE_NAMES.get(index),
+            new Band(words.get(index), dataType, scale, fillValue, "1"));
       }
     }
     return bands;

@@ -1,12 +1,13 @@
 package io.kelvin.cli.ingest;
 
 import io.kelvin.cli.console.Terminal;
+import io.kelvin.ingest.geotiff.Sidecars;
 import io.kelvin.sources.SourceEntry;
 import io.kelvin.sources.SourceFile;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Counts the files of one directory, archive or prefix that are no data. */
+/** Counts the files of one directory, archive or prefix that are neither data nor sidecars. */
 final class SkippedFiles {
   private final String location;
   private long count;
@@ -33,7 +34,7 @@ final class SkippedFiles {
 
   FileKind addName(String name) {
     FileKind kind = FileKind.classifyName(name);
-    if (kind == FileKind.OTHER) {
+    if (kind == FileKind.OTHER && !Sidecars.isSidecarName(name)) {
       count++;
       firstName = firstName == null || name.compareTo(firstName) < 0 ? name : firstName;
     }

@@ -4,8 +4,10 @@ import io.kelvin.core.KelvinException;
 import io.kelvin.sources.Packaging;
 import io.kelvin.sources.SourceEntry;
 import io.kelvin.sources.SourceFile;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,8 +22,10 @@ public record Source(
     @Nullable KelvinException failure,
     @Nullable Member member,
     @Nullable Scene scene) {
-  /** The position of a file in the archive at {@code archiveLocation}. */
-  record Member(String archiveLocation, Optional<String> archiveRevision, String path) {}
+  private static final String MEMBER_SEPARATOR = "!/";
+
+  /** The position of a file in {@code archive}. */
+  record Member(SourceFile archive, Optional<String> archiveRevision, String path) {}
 
   static Source ofEntry(SourceEntry entry) {
     return new Source(entry, null, null, null);
@@ -37,8 +41,41 @@ public record Source(
         entry.tileId(), () -> Packaging.getUncompressedName(getFile().getName()));
   }
 
+  /** Returns {@code ARCHIVE/NAME}, the id of a member whose name another archive's member has. */
+  Optional<String> findQualifiedId() {
+    return member == null || entry.tileId() != null
+        ? Optional.empty()
+        : qualifyLocation(getLocation());
+  }
+
+  /** Returns the qualified id of the member at {@code location}; nothing for another file. */
+  static Optional<String> qualifyLocation(String location) {
+    int separatorIndex = location.indexOf(MEMBER_SEPARATOR);
+    if (separatorIndex < 0) {
+      return Optional.empty();
+    }
+    String archiveName =
+        location.substring(location.lastIndexOf('/', separatorIndex) + 1, separatorIndex);
+    String memberName = location.substring(location.lastIndexOf('/') + 1);
+    return Optional.of(archiveName + "/" + Packaging.getUncompressedName(memberName));
+  }
+
+  /** Returns each id that the tile of this source can have. */
+  List<String> listTileIds() {
+    return Stream.concat(Stream.of(getTileId()), findQualifiedId().stream()).toList();
+  }
+
   String getLocation() {
-    return member == null ? getFile().getLocation() : member.archiveLocation + "!/" + member.path;
+    return member == null
+        ? getFile().getLocation()
+        : member.archive.getLocation() + MEMBER_SEPARATOR + member.path;
+  }
+
+  /** See {@link SourceFile#getIdentity}. */
+  String getIdentity() {
+    return member == null
+        ? getFile().getIdentity()
+        : member.archive.getIdentity() + MEMBER_SEPARATOR + member.path;
   }
 
   boolean isArchive() {

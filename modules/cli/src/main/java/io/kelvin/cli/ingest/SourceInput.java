@@ -1,24 +1,30 @@
 package io.kelvin.cli.ingest;
 
+import io.kelvin.cli.console.Arguments;
 import io.kelvin.cli.console.Terminal;
+import io.kelvin.client.ConflictOptions;
+import io.kelvin.client.TileUploader;
 import io.kelvin.core.Json;
 import io.kelvin.core.TileMetadata;
 import io.kelvin.format.TileData;
 import io.kelvin.ingest.FileLabel;
 import io.kelvin.ingest.TileSource;
+import io.kelvin.ingest.geotiff.Sidecars;
 import io.kelvin.sources.LocalFile;
 import io.kelvin.sources.Packaging;
 import io.kelvin.sources.SourceFile;
 import io.kelvin.sources.StagingDirectory;
 import java.nio.file.Path;
-import java.util.HexFormat;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,38 +33,38 @@ final class SourceInput implements TileInput {
   /** What the inputs of one command share. {@code stagingSlots} bounds the staged sources. */
   record Context(
       SourceOptions options,
+      TileUploader uploader,
+      CommandTiles commandTiles,
       Fingerprints fingerprints,
       Semaphore stagingSlots,
       Terminal terminal) {}
 
   private final Source source;
   private final Context context;
-  private final boolean isRepeatedId;
-  private final @Nullable Map<String, Object> liveTile;
+  private final List<Map<String, Object>> liveTiles;
   private @Nullable FileOpener opener;
+  private @Nullable TileTarget target;
   private @Nullable Path path;
+
+  /** Set once the staged file has turned out to be a GeoTIFF. */
+  private @Nullable SidecarLookup sidecars;
 
   /** Precedes the read, so that a change during or after it gives another fingerprint. */
   private Optional<String> revision = Optional.empty();
 
   /**
-   * @param isRepeatedId whether an earlier source of the command has the same tile id
-   * @param liveTile the stored tile with its fingerprint, if an unchanged source is to be skipped
+   * @param liveTiles the stored tiles under the source's ids, with their fingerprints, if an
+   *     unchanged source is to be skipped
    */
-  SourceInput(
-      Source source,
-      Context context,
-      boolean isRepeatedId,
-      @Nullable Map<String, Object> liveTile) {
+  SourceInput(Source source, Context context, List<Map<String, Object>> liveTiles) {
     this.source = source;
     this.context = context;
-    this.isRepeatedId = isRepeatedId;
-    this.liveTile = liveTile;
+    this.liveTiles = liveTiles;
   }
 
   @Override
   public String getTileId() {
-    return source.getTileId();
+    return target == null ? source.getTileId() : target.getTileId();
   }
 
   @Override
@@ -67,13 +73,14 @@ final class SourceInput implements TileInput {
   }
 
   @Override
-  public boolean mayReplace() {
-    return !isRepeatedId;
+  public Function<Sender, Map<String, Object>> prepareUpload(ConflictOptions options) {
+    target = new TileTarget(source, context.commandTiles(), context.uploader(), options);
+    return target::sendTile;
   }
 
   @Override
   public List<String> listOptionsTexts() {
-    return getOpener().listOptionsTexts();
+    return getOpener().listOptionsTexts(sidecars != null);
   }
 
   private FileOpener getOpener() {
@@ -89,22 +96,29 @@ final class SourceInput implements TileInput {
     if (source.failure() != null) {
       throw source.failure();
     }
-    Map<String, Object> tile = liveTile;
-    return tile == null || Json.getList(tile, "replicas").isEmpty()
-        ? Optional.empty()
-        : SourceRevisions.fetchRevision(source)
-            .filter(text -> computeFingerprint(text).equals(tile.get("fingerprint")))
-            .map(_ -> tile);
+    for (Map<String, Object> tile : liveTiles) {
+      String tileId = Json.getString(tile, "tile_id");
+      String fingerprint = Json.getString(tile, "fingerprint");
+      if (!Json.getList(tile, "replicas").isEmpty()
+          && !context.commandTiles().isAcknowledged(tileId)
+          && SourceRevisions.isUnchanged(
+              source,
+              text -> Fingerprints.isFingerprintOf(listFingerprintParts(text), fingerprint))) {
+        context.commandTiles().addAcknowledgement(tileId);
+        return Optional.of(tile);
+      }
+    }
+    return Optional.empty();
   }
 
-  private String computeFingerprint(String sourceRevision) {
-    List<Object> parts =
-        List.of(
-            getLocation(),
-            getOpener().storesFootprints() ? sourceRevision + " footprints" : sourceRevision,
-            getOpener().createRequest().options().toJson(),
-            new TreeMap<>(context.options().units()));
-    return HexFormat.of().toHexDigits(Sha256.computePrefix(Json.write(parts)));
+  /** Returns everything that decides which tile the source gives. */
+  private List<Object> listFingerprintParts(String sourceRevision) {
+    return List.of(
+        source.getIdentity(),
+        sourceRevision,
+        getOpener().describeLayers(),
+        new TreeMap<>(context.options().units()),
+        context.options().groupedNames().ignoresDataset());
   }
 
   @Override
@@ -112,8 +126,10 @@ final class SourceInput implements TileInput {
     getOpener(); // fails before the download if the name has no time
     SourceFile file = source.getFile();
     if (file instanceof LocalFile local && Packaging.findByName(file.getName()) == Packaging.NONE) {
-      revision = SourceRevisions.fetchRevision(source);
+      Optional<String> ownRevision = SourceRevisions.fetchOwnRevision(file);
       path = local.path();
+      sidecars = Sidecars.isTiff(path) ? SidecarLookup.fetchRevisions(file) : null;
+      setRevision(ownRevision);
       return () -> {};
     }
     StagingDirectory staging = context.options().createStaging(getLocation());
@@ -126,8 +142,9 @@ final class SourceInput implements TileInput {
     try {
       StagingDirectory.StagedFile staged = staging.stageFile(file);
       path = staged.path();
-      revision = SourceRevisions.addSidecars(file, staged.revision(), staging::stageSidecar);
-      revision = source.member() == null ? revision : SourceRevisions.fetchRevision(source);
+      sidecars = Sidecars.isTiff(path) ? SidecarLookup.stageFiles(file, path, staging) : null;
+      checkNoSidecarIsLost();
+      setRevision(staged.revision());
       return release;
     } catch (RuntimeException | Error failure) {
       release.run();
@@ -135,10 +152,35 @@ final class SourceInput implements TileInput {
     }
   }
 
+  private void setRevision(Optional<String> ownRevision) {
+    if (source.scene() != null || source.member() != null) {
+      revision = SourceRevisions.fetchImageRevision(source);
+    } else {
+      revision = sidecars == null ? ownRevision : sidecars.extendRevision(ownRevision);
+    }
+  }
+
+  private void checkNoSidecarIsLost() {
+    if (sidecars != null
+        && !sidecars.getUnknownKinds().isEmpty()
+        && !Collections.disjoint(
+            sidecars.getUnknownKinds(), context.fingerprints().fetchSidecarKinds(getTileId()))) {
+      throw Arguments.createError(
+          "%s: its tile was read with a sidecar that cannot be read now (%s); if that sidecar was removed, delete the tile first"
+              .formatted(getLocation(), sidecars.findUnknownReason().orElseThrow()));
+    }
+  }
+
   @Override
   public TileContent readData(LongConsumer reserveHeap, Consumer<String> warnings) {
     if (source.scene() != null) {
       return source.scene().readData(getOpener(), reserveHeap, warnings);
+    }
+    if (sidecars != null) {
+      sidecars
+          .findUnknownReason()
+          .map(reason -> "it is unknown whether a sidecar has its scaling or mask, since " + reason)
+          .ifPresent(warnings);
     }
     FileLabel label = createLabel();
     try (TileSource tile = getOpener().openFile(Objects.requireNonNull(path), label)) {
@@ -161,7 +203,7 @@ final class SourceInput implements TileInput {
   private FileLabel createLabel() {
     Source.Member member = source.member();
     if (member != null) {
-      return new FileLabel(getLocation(), member.archiveLocation());
+      return new FileLabel(getLocation(), member.archive().getLocation());
     }
     String text =
         source.getFile() instanceof LocalFile(Path file) ? file.toString() : getLocation();
@@ -175,9 +217,12 @@ final class SourceInput implements TileInput {
 
   @Override
   public void recordVersion(long version) {
-    if (!isRepeatedId) {
-      revision.ifPresent(
-          text -> context.fingerprints().addFingerprint(version, computeFingerprint(text)));
+    if (!context.commandTiles().isAcknowledged(getTileId())) {
+      context.commandTiles().addAcknowledgement(getTileId());
+      Set<Sidecars.Kind> kinds = sidecars == null ? Set.of() : sidecars.getFoundKinds();
+      revision
+          .map(text -> Fingerprints.computeFingerprint(listFingerprintParts(text), kinds))
+          .ifPresent(fingerprint -> context.fingerprints().addFingerprint(version, fingerprint));
     }
   }
 }

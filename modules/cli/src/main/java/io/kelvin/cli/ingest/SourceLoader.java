@@ -7,6 +7,7 @@ import io.kelvin.core.KelvinException;
 import io.kelvin.sources.Archives;
 import io.kelvin.sources.LocalFile;
 import io.kelvin.sources.ManifestReader;
+import io.kelvin.sources.RemoteFile;
 import io.kelvin.sources.SourceEntry;
 import io.kelvin.sources.SourceFile;
 import io.kelvin.sources.SourceListener;
@@ -20,9 +21,17 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,7 +50,14 @@ public final class SourceLoader implements SourceListener {
   private final TileSubmitter submitter;
   private final ExecutorService archiveThreads = Executors.newCachedThreadPool();
   private final Semaphore archiveSlots = new Semaphore(MAX_STAGED_ARCHIVE_COUNT);
+  private final CommandTiles commandTiles = new CommandTiles();
   private final List<Source> pendingSources = new ArrayList<>();
+  private final List<CompletableFuture<?>> runningBatches = new ArrayList<>();
+  private final Queue<Source> postponedSources = new ConcurrentLinkedQueue<>();
+  private final Queue<PostponedMembers> postponedMembers = new ConcurrentLinkedQueue<>();
+
+  /** The members of {@code archive} that wait for the end of the listing, by path. */
+  private record PostponedMembers(Source archive, Set<String> paths) {}
 
   public SourceLoader(
       IngestPipeline pipeline,
@@ -57,20 +73,21 @@ public final class SourceLoader implements SourceListener {
     var slots = new Semaphore(MAX_STAGED_FILE_COUNT, true);
     submitter =
         new TileSubmitter(
-            pipeline, uploader, new SourceInput.Context(options, fingerprints, slots, terminal));
+            pipeline,
+            new SourceInput.Context(
+                options, uploader, commandTiles, fingerprints, slots, terminal));
   }
 
   /** Ingests the result of {@link InputFiles#listSources}. */
   public void loadSources(List<Source> sources) {
-    pendingSources.addAll(options.scenes().joinSources(sources));
-    flushSources();
+    options.scenes().joinSources(sources).forEach(this::queueSource);
   }
 
   /** Ingests the file at {@code url}, or the files below it. */
   public void loadUrl(String url, @Nullable String tileId) {
     reportFailure(
         Urls.removeCredentials(url),
-        () -> addEntry(new SourceEntry(stores.getFile(url), tileId, null, List.of())));
+        () -> addEntry(new SourceEntry(stores.getFile(url), tileId, null, null)));
   }
 
   /** Reads the manifest at {@code location}, or standard input for "-". */
@@ -80,14 +97,14 @@ public final class SourceLoader implements SourceListener {
         name,
         () -> {
           if (location.equals("-")) {
-            ManifestReader.readEntries("standard input", System.in, stores, this);
+            ManifestReader.readEntries("standard input", System.in, false, stores, this);
             return;
           }
+          SourceFile file = stores.getFile(location);
           // A server would not keep the connection open for as long as the ingest takes.
           try (StagingDirectory staging = options.createStaging(name);
-              InputStream stream =
-                  Files.newInputStream(staging.stageFile(stores.getFile(location)).path())) {
-            ManifestReader.readEntries(name, stream, stores, this);
+              InputStream stream = Files.newInputStream(staging.stageFile(file).path())) {
+            ManifestReader.readEntries(name, stream, file instanceof RemoteFile, stores, this);
           }
         });
   }
@@ -148,7 +165,7 @@ public final class SourceLoader implements SourceListener {
 
   private static Source inheritTime(Source source, SourceEntry parent) {
     return new Source(
-        new SourceEntry(source.getFile(), source.entry().tileId(), parent.time(), parent.bands()),
+        new SourceEntry(source.getFile(), source.entry().tileId(), parent.time(), parent.asset()),
         source.failure(),
         source.member(),
         source.scene());
@@ -156,61 +173,124 @@ public final class SourceLoader implements SourceListener {
 
   @Override
   public void addFailure(String name, KelvinException failure) {
+    commandTiles.addListingFailure(name);
     pipeline.reportFailure(name, failure);
   }
 
+  @Override
+  public void addWarning(String name, String warning) {
+    pipeline.reportWarning(name, warning);
+  }
+
   private void addSource(Source source) {
-    pendingSources.add(options.scenes().refuseSingleFile(source));
+    queueSource(options.scenes().refuseSingleFile(source));
     if (pendingSources.size() >= TileSubmitter.LOOKUP_SIZE) {
       flushSources();
     }
   }
 
+  private void queueSource(Source source) {
+    if (isOpenedArchive(source)) {
+      commandTiles.openListing();
+      pendingSources.add(source);
+    } else if (submitter.announceSource(source)) {
+      pendingSources.add(source);
+    }
+  }
+
   private void flushSources() {
     List<Source> archives = pendingSources.stream().filter(SourceLoader::isOpenedArchive).toList();
-    var _ =
+    runningBatches.removeIf(CompletableFuture::isDone);
+    runningBatches.add(
         submitter.submitSources(
-            pendingSources.stream().filter(source -> !isOpenedArchive(source)).toList());
+            pendingSources.stream().filter(source -> !isOpenedArchive(source)).toList(),
+            postponedSources::add));
     pendingSources.clear();
-    for (Source archive : archives) {
-      archiveSlots.acquireUninterruptibly();
-      archiveThreads.execute(
-          () -> {
-            try {
-              reportFailure(archive.getLocation(), () -> loadArchive(archive));
-            } finally {
-              archiveSlots.release();
-            }
-          });
-    }
+    archives.forEach(archive -> startArchiveTask(() -> loadArchive(archive)));
+  }
+
+  private void startArchiveTask(Runnable task) {
+    archiveSlots.acquireUninterruptibly();
+    archiveThreads.execute(
+        () -> {
+          try {
+            task.run();
+          } finally {
+            archiveSlots.release();
+          }
+        });
   }
 
   private static boolean isOpenedArchive(Source source) {
     return source.isArchive() && source.failure() == null;
   }
 
-  /** Returns once the members are ingested, since their files are then deleted. */
-  private void loadArchive(Source archive) throws IOException {
-    pipeline.checkNoFatalFailure();
-    String location = archive.getLocation();
-    try (StagingDirectory staging = options.createStaging(location)) {
-      StagingDirectory.StagedFile staged = staging.stageFile(archive.getFile());
-      Path directory = Archives.extractMembers(staged.path(), archive.getFile().getName(), staging);
-      List<Source> members =
-          InputFiles.listMembers(
-              directory,
-              location,
-              staged.revision(),
-              archive.entry().tileId(),
-              options.timePattern() != null,
-              terminal);
-      submitter
-          .submitSources(
-              options.scenes().joinSources(members).stream()
-                  .map(file -> inheritTime(file, archive.entry()))
-                  .toList())
-          .join();
+  private void loadArchive(Source archive) {
+    var isListed = new AtomicBoolean();
+    ingestMembers(
+        archive,
+        members -> {
+          List<Source> selected = members.stream().filter(submitter::announceSource).toList();
+          isListed.set(true);
+          commandTiles.closeListing();
+          return selected;
+        });
+    if (!isListed.get()) {
+      commandTiles.closeListing();
     }
+  }
+
+  private void reloadArchive(PostponedMembers postponed) {
+    ingestMembers(
+        postponed.archive,
+        members -> {
+          List<Source> selected =
+              members.stream().filter(member -> postponed.paths.contains(getPath(member))).toList();
+          if (selected.size() < postponed.paths.size()) {
+            throw Arguments.createError("the archive has changed during the ingest");
+          }
+          return selected;
+        });
+  }
+
+  private static String getPath(Source member) {
+    return Objects.requireNonNull(member.member()).path();
+  }
+
+  /** Returns once the selected members are ingested, since their files are then deleted. */
+  private void ingestMembers(Source archive, UnaryOperator<List<Source>> selection) {
+    reportFailure(
+        archive.getLocation(),
+        () -> {
+          pipeline.checkNoFatalFailure();
+          Set<String> postponedPaths = ConcurrentHashMap.newKeySet();
+          try (StagingDirectory staging = options.createStaging(archive.getLocation())) {
+            submitter
+                .submitSources(
+                    selection.apply(extractMembers(archive, staging)),
+                    member -> postponedPaths.add(getPath(member)))
+                .join();
+          }
+          if (!postponedPaths.isEmpty()) {
+            postponedMembers.add(new PostponedMembers(archive, postponedPaths));
+          }
+        });
+  }
+
+  private List<Source> extractMembers(Source archive, StagingDirectory staging) throws IOException {
+    StagingDirectory.StagedFile staged = staging.stageFile(archive.getFile());
+    Path directory = Archives.extractMembers(staged.path(), archive.getFile().getName(), staging);
+    List<Source> members =
+        InputFiles.listMembers(
+            directory,
+            archive.getFile(),
+            staged.revision(),
+            archive.entry().tileId(),
+            options.timePattern() != null,
+            terminal);
+    return options.scenes().joinSources(members).stream()
+        .map(file -> inheritTime(file, archive.entry()))
+        .toList();
   }
 
   private interface Listing {
@@ -229,7 +309,14 @@ public final class SourceLoader implements SourceListener {
 
   /** Waits for all tiles, prints the totals, and returns the exit status. */
   public int finish() {
+    commandTiles.closeListing();
     flushSources();
+    runningBatches.forEach(CompletableFuture::join);
+    archiveSlots.acquireUninterruptibly(MAX_STAGED_ARCHIVE_COUNT);
+    archiveSlots.release(MAX_STAGED_ARCHIVE_COUNT);
+    // Every listing has ended, so no source is postponed again.
+    var _ = submitter.submitSources(List.copyOf(postponedSources), _ -> {});
+    postponedMembers.forEach(members -> startArchiveTask(() -> reloadArchive(members)));
     archiveThreads.close();
     int exitStatus = pipeline.finish();
     fingerprints.flushBatch();

@@ -1,55 +1,50 @@
 package io.kelvin.cli.ingest;
 
 import io.kelvin.core.KelvinException;
-import io.kelvin.ingest.geotiff.Sidecars;
-import io.kelvin.sources.LocalFile;
-import io.kelvin.sources.Packaging;
 import io.kelvin.sources.Retries;
 import io.kelvin.sources.SourceFile;
 import java.util.Optional;
-import java.util.function.Function;
+import java.util.function.Predicate;
 
-/** Combines the revisions of a file and of its sidecars. The result is empty if one is unknown. */
+/** The revision of a source, with those of its sidecars. It is empty if a part is unknown. */
 final class SourceRevisions {
   private SourceRevisions() {}
 
-  /** Reads no content. */
-  static Optional<String> fetchRevision(Source source) {
+  /** Returns whether the source still has the revision that {@code isRecorded} accepts. */
+  static boolean isUnchanged(Source source, Predicate<String> isRecorded) {
+    if (source.scene() != null || source.member() != null) {
+      return fetchImageRevision(source).filter(isRecorded).isPresent();
+    }
+    try {
+      // Only a GeoTIFF's revision has the sidecars, and only the content shows the format.
+      Optional<String> own = fetchOwnRevision(source.getFile());
+      return own.isPresent()
+          && (isRecorded.test(own.get())
+              || SidecarLookup.fetchRevisions(source.getFile())
+                  .extendRevision(own)
+                  .filter(isRecorded)
+                  .isPresent());
+    } catch (KelvinException failure) {
+      if (Retries.findStatus(failure).isEmpty()) {
+        throw failure;
+      }
+      return false; // A signed URL permits only GET, and some servers refuse every HEAD.
+    }
+  }
+
+  /** Returns the revision of a scene, of an archive's member, or of a local GeoTIFF. */
+  static Optional<String> fetchImageRevision(Source source) {
     if (source.scene() != null) {
       return source.scene().fetchRevision();
     }
     Source.Member member = source.member();
     return member != null
         ? member.archiveRevision().map(revision -> revision + " " + member.path())
-        : addSidecars(
-            source.getFile(),
-            fetchOwnRevision(source.getFile()),
-            SourceRevisions::fetchOwnRevision);
+        : SidecarLookup.fetchRevisions(source.getFile())
+            .extendRevision(fetchOwnRevision(source.getFile()));
   }
 
-  private static Optional<String> fetchOwnRevision(SourceFile file) {
+  static Optional<String> fetchOwnRevision(SourceFile file) {
     return Retries.runTransfer(file.getLocation(), file::fetchRevision);
-  }
-
-  /**
-   * Passes each possible sidecar of {@code file} to {@code visitor}, which returns its revision.
-   */
-  static Optional<String> addSidecars(
-      SourceFile file, Optional<String> revision, Function<SourceFile, Optional<String>> visitor) {
-    String name = Packaging.getUncompressedName(file.getName());
-    Optional<String> combined = revision;
-    for (SourceFile sidecar :
-        file.resolveSiblings(Sidecars.listNames(name, file instanceof LocalFile))) {
-      try {
-        Optional<String> own = visitor.apply(sidecar);
-        combined =
-            combined.flatMap(text -> own.map(added -> text + " " + sidecar.getName() + added));
-      } catch (KelvinException failure) {
-        if (!Retries.mayBeAbsent(failure)) {
-          throw failure;
-        }
-      }
-    }
-    return combined;
   }
 }

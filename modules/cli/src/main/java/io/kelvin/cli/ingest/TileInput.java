@@ -1,14 +1,21 @@
 package io.kelvin.cli.ingest;
 
+import io.kelvin.client.ConflictOptions;
 import io.kelvin.core.TileMetadata;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 
 /** The source of one tile. */
 public interface TileInput {
+  /** Uploads the encoded tile, and returns the acknowledgement. */
+  interface Sender {
+    Map<String, Object> sendTile(String tileId, ConflictOptions options);
+  }
+
   String getTileId();
 
   /** Returns the path or URL that the catalog records, without credentials, or an empty string. */
@@ -16,14 +23,17 @@ public interface TileInput {
     return "";
   }
 
-  /** Returns whether {@code --replace} applies to this input. */
-  default boolean mayReplace() {
-    return true;
-  }
-
   /** Returns the description of the live tile if this input need not be read. */
   default Optional<Map<String, Object>> findUnchangedTile() {
     return Optional.empty();
+  }
+
+  /**
+   * Precedes the first {@link #stageData}. Returns what sends the tile under its id, with as much
+   * of the command's {@code options} as applies to it.
+   */
+  default Function<Sender, Map<String, Object>> prepareUpload(ConflictOptions options) {
+    return sender -> sender.sendTile(getTileId(), options);
   }
 
   /** Precedes each {@link #readData}, and holds no core. Returns what must follow that call. */

@@ -1,19 +1,20 @@
 package io.kelvin.cli.ingest;
 
-import io.kelvin.client.TileUploader;
 import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
-import io.netty.util.collection.LongObjectHashMap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 
 /**
  * Passes the sources of a command's shard to its pipeline, with their live tiles. Of several with
- * one tile id, a later one waits for the first and cannot replace it. Thread-safe.
+ * one tile id, a later one waits for the first. Thread-safe.
  */
 final class TileSubmitter {
   /** This many ids of the greatest length fit in one request. */
@@ -22,49 +23,40 @@ final class TileSubmitter {
   private static final int MAX_TILE_ID_LENGTH = 1024;
 
   private final IngestPipeline pipeline;
-  private final TileUploader uploader;
   private final SourceInput.Context context;
   private final Map<String, CompletableFuture<?>> runningById = new ConcurrentHashMap<>();
 
-  /** By a hash of the tile id, whether a source has been submitted; an id takes about 25 bytes. */
-  private final LongObjectHashMap<Boolean> submittedByHash = new LongObjectHashMap<>();
-
-  TileSubmitter(IngestPipeline pipeline, TileUploader uploader, SourceInput.Context context) {
+  TileSubmitter(IngestPipeline pipeline, SourceInput.Context context) {
     this.pipeline = pipeline;
-    this.uploader = uploader;
     this.context = context;
   }
 
-  /** Returns the sources of this command's shard, which from now on count as its tiles. */
-  private List<Source> announceSources(List<Source> sources) {
-    List<Source> selected =
-        sources.stream()
-            .filter(source -> context.options().shard().containsTile(source.getTileId()))
-            .toList();
-    synchronized (submittedByHash) {
-      selected.forEach(
-          source ->
-              submittedByHash.putIfAbsent(Sha256.computePrefix(source.getTileId()), Boolean.FALSE));
+  /** Counts {@code source} among the command's tiles. Returns whether its shard is this one. */
+  boolean announceSource(Source source) {
+    source.listTileIds().forEach(context.commandTiles()::addSource);
+    if (source.failure() != null
+        && (source.isArchive()
+            || FileKind.classifyName(source.getFile().getName()) == FileKind.OTHER)) {
+      context.commandTiles().addListingFailure(source.getLocation()); // It may be a directory.
     }
-    pipeline.addExpectedTiles(selected.size());
-    return selected;
+    boolean isSelected = context.options().shard().containsTile(source.getTileId());
+    pipeline.addExpectedTiles(isSelected ? 1 : 0);
+    return isSelected;
   }
 
-  private boolean containsTile(String tileId) {
-    synchronized (submittedByHash) {
-      return submittedByHash.containsKey(Sha256.computePrefix(tileId));
-    }
-  }
-
-  /** Blocks until the pipeline has taken the last source. The future completes after them all. */
-  CompletableFuture<?> submitSources(List<Source> sources) {
-    List<Source> selected = announceSources(sources);
+  /**
+   * Blocks until the pipeline has taken the last of the announced {@code sources}. The future
+   * completes after them all.
+   *
+   * @param postponedSources receives those to submit again once every listing has ended
+   */
+  CompletableFuture<?> submitSources(List<Source> sources, Consumer<Source> postponedSources) {
     List<CompletableFuture<?>> futures = new ArrayList<>();
-    for (int start = 0; start < selected.size(); start += LOOKUP_SIZE) {
-      List<Source> batch = selected.subList(start, Math.min(start + LOOKUP_SIZE, selected.size()));
+    for (int start = 0; start < sources.size(); start += LOOKUP_SIZE) {
+      List<Source> batch = sources.subList(start, Math.min(start + LOOKUP_SIZE, sources.size()));
       Map<String, Map<String, Object>> liveTiles = findLiveTiles(batch);
       futures.removeIf(CompletableFuture::isDone);
-      batch.forEach(source -> futures.add(submitSource(source, liveTiles)));
+      batch.forEach(source -> futures.add(submitSource(source, liveTiles, postponedSources)));
     }
     return CompletableFuture.allOf(futures.toArray(CompletableFuture[]::new));
   }
@@ -74,13 +66,17 @@ final class TileSubmitter {
     if (context.options().skipsUnchanged() && !pipeline.hasFatalFailure()) {
       List<String> tileIds =
           batch.stream()
-              .map(Source::getTileId)
+              .flatMap(source -> source.listTileIds().stream())
               .filter(tileId -> tileId.length() <= MAX_TILE_ID_LENGTH)
               .toList();
       try {
-        uploader
-            .findFingerprints(tileIds)
-            .forEach(tile -> tiles.put(Json.getString(tile, "tile_id"), tile));
+        for (List<String> ids :
+            tileIds.stream().gather(Gatherers.windowFixed(LOOKUP_SIZE)).toList()) {
+          context
+              .uploader()
+              .findFingerprints(ids)
+              .forEach(tile -> tiles.put(Json.getString(tile, "tile_id"), tile));
+        }
       } catch (KelvinException failure) {
         pipeline.recordFatalFailure(failure);
       }
@@ -89,19 +85,29 @@ final class TileSubmitter {
   }
 
   private synchronized CompletableFuture<?> submitSource(
-      Source source, Map<String, Map<String, Object>> liveTiles) {
+      Source source,
+      Map<String, Map<String, Object>> liveTiles,
+      Consumer<Source> postponedSources) {
     String tileId = source.getTileId();
-    boolean isRepeatedId = false;
     if (source.failure() == null) {
-      synchronized (submittedByHash) {
-        isRepeatedId =
-            Boolean.TRUE.equals(submittedByHash.put(Sha256.computePrefix(tileId), Boolean.TRUE));
-      }
       runningById.getOrDefault(tileId, CompletableFuture.completedFuture(null)).join();
     }
     var input =
-        new SourceInput(source, context, isRepeatedId, isRepeatedId ? null : liveTiles.get(tileId));
-    CompletableFuture<?> future = pipeline.submitTile(input, this::containsTile);
+        new SourceInput(
+            source,
+            context,
+            source.listTileIds().stream()
+                .flatMap(id -> Stream.ofNullable(liveTiles.get(id)))
+                .toList());
+    CompletableFuture<?> future =
+        pipeline
+            .submitTile(input, context.commandTiles()::containsTile)
+            .thenAccept(
+                isFinished -> {
+                  if (!isFinished) {
+                    postponedSources.accept(source);
+                  }
+                });
     if (source.failure() != null) {
       return future;
     }

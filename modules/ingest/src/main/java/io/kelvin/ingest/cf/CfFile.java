@@ -84,15 +84,17 @@ final class CfFile {
 
   /** Returns the variables that are neither coordinates nor cell boundaries. */
   List<SourceVariable> findMeasurements() {
-    return catalog.findAll(
-        variable ->
-            !PositionVariables.isLatitude(variable)
-                && !PositionVariables.isLongitude(variable)
-                && !TimeVariables.isTime(variable)
-                && !catalog.isBounds(variable)
-                && !ProjectedGrid.isCoordinateVariable(variable)
-                && (!variable.attributes().contains("grid_mapping_name")
-                    || variable.attributes().contains("grid_mapping")));
+    return catalog.findAll(variable -> isMeasurement(variable, catalog));
+  }
+
+  static boolean isMeasurement(SourceVariable variable, VariableCatalog catalog) {
+    return !PositionVariables.isLatitude(variable)
+        && !PositionVariables.isLongitude(variable)
+        && !TimeVariables.isTime(variable)
+        && !catalog.isBounds(variable)
+        && !ProjectedGrid.isCoordinateVariable(variable)
+        && (!variable.attributes().contains("grid_mapping_name")
+            || variable.attributes().contains("grid_mapping"));
   }
 
   double[] decode(SourceVariable coordinate) {

@@ -2,6 +2,7 @@ package io.kelvin.ingest.cf;
 
 import io.kelvin.core.KelvinException;
 import io.kelvin.ingest.IngestOptions;
+import io.kelvin.ingest.VariableKeys;
 import io.kelvin.ingest.layout.Candidate;
 import io.kelvin.ingest.layout.FileTraits;
 import io.kelvin.ingest.layout.Layout;
@@ -29,19 +30,27 @@ public final class LayoutResolver {
   private final String fileName;
   private final LayoutRequest request;
   private final FileTraits traits;
+  private final VariableKeys keys;
+
+  /** The flags over the layout file. */
+  private final Layout userOptions;
 
   public LayoutResolver(Container container, String fileName, LayoutRequest request) {
     this.container = container;
     this.fileName = fileName;
     this.request = request;
     traits = FileTraits.fromContainer(container, fileName);
+    List<Layout> layers = new ArrayList<>(request.savedLayouts());
+    layers.addAll(List.of(request.flags(), request.layoutFile()));
+    keys = OptionKeys.createKeys(container, traits, layers);
+    userOptions = request.mergeLayers(Layout.EMPTY, keys);
   }
 
   /** Applies the newest saved layout that settles the file, or none if none suits it. */
   public Resolution resolve() {
     KelvinException firstRefusal = null;
     for (Layout saved : request.findSavedLayouts(traits)) {
-      if (suits(saved, request.options()) && hasSameDeclarations(saved)) {
+      if (suits(saved, addSourceTime(userOptions, saved)) && hasSameDeclarations(saved)) {
         try {
           return resolve(saved);
         } catch (KelvinException refusal) {
@@ -60,16 +69,17 @@ public final class LayoutResolver {
 
   /** Throws if {@code saved}, which does not apply, has the packing of a variable of this file. */
   private void checkNoPackingIsLost(Layout saved) {
-    IngestOptions flags = request.options().options();
+    IngestOptions flags = userOptions.options();
     IngestOptions packing =
         saved
             .options()
             .selectOmittedPacking(
-                flags, key -> key.equals(IngestOptions.ALL_VARIABLES) || traits.hasPath(key));
-    if (packing.formatFlags().isEmpty()) {
+                flags, keys, key -> key.equals(IngestOptions.ALL_VARIABLES) || traits.hasPath(key));
+    if (!packing.hasPacking()) {
       return;
     }
     CfFile file = new CfFile(container, fileName, flags);
+    packing = ReplacedDeclarations.removeCoveredPacking(file, packing);
     if (!packing.fillValues().isEmpty()
         || ReplacedDeclarations.hasUndeclaredScaling(file, packing)
         || ReplacedDeclarations.listDeclarations(file, packing).stream()
@@ -80,8 +90,8 @@ public final class LayoutResolver {
 
   /** Returns whether {@code saved} replaces only declarations that it was saved for. */
   private boolean hasSameDeclarations(Layout saved) {
-    IngestOptions flags = request.options().options();
-    IngestOptions options = flags.withDefaults(saved.options());
+    IngestOptions flags = userOptions.options();
+    IngestOptions options = request.mergeLayers(saved, keys).options();
     try {
       CfFile file = new CfFile(container, fileName, options);
       Set<String> replaced = ReplacedDeclarations.listDeclarations(file, options);
@@ -96,7 +106,7 @@ public final class LayoutResolver {
   }
 
   private Resolution resolve(Layout saved) {
-    Layout stated = request.options().withDefaults(saved);
+    Layout stated = addSourceTime(request.mergeLayers(saved, keys), saved);
     Layout layout = addProfile(stated);
     CfFile file = new CfFile(container, fileName, layout.options());
     Choice<Layout> positions = choosePosition(file, layout);
@@ -107,7 +117,7 @@ public final class LayoutResolver {
     Layout positioned = positions.candidates().getFirst().withDefaults(stated);
     Layout located = addProfile(positioned);
     Readings readings = new Readings(file, located, Profile.hasMidnightReference(traits));
-    Choice<Layout> times = readings.chooseTime(stated, request.options());
+    Choice<Layout> times = readings.chooseTime(stated, addSourceTime(userOptions, saved));
     if (!times.isSettled()) {
       throw createRefusal(stated, times);
     }
@@ -119,6 +129,14 @@ public final class LayoutResolver {
     }
     return Resolution.create(complete, stated, Layout.NETCDF, readings.listAlternatives(stated))
         .withSources(request.listSources(saved, traits, profile -> suits(profile, positioned)));
+  }
+
+  /** Where no higher layer has a time, the source's overrides every alternative, as a flag does. */
+  private Layout addSourceTime(Layout layout, Layout saved) {
+    return layout.options().time() == null && saved.options().time() == null
+        ? layout.withOptions(
+            layout.options().withTime(request.statements().findTime(Layout.NETCDF)))
+        : layout;
   }
 
   private Layout addProfile(Layout stated) {
@@ -133,7 +151,7 @@ public final class LayoutResolver {
 
   /** Returns whether the pair and the time of {@code layout} fit what {@code stated} selects. */
   private boolean suits(Layout layout, Layout stated) {
-    IngestOptions options = stated.withDefaults(layout).options();
+    IngestOptions options = stated.options().withDefaults(layout.options(), keys);
     if (!options.hasPosition()) {
       return true;
     }
@@ -163,7 +181,7 @@ public final class LayoutResolver {
   }
 
   private Choice<Layout> choosePosition(CfFile file, Layout layout) {
-    if (request.options().options().hasPosition()) {
+    if (userOptions.options().hasPosition()) {
       return Choice.of(Layout.EMPTY);
     }
     PositionAlternatives alternatives = new PositionAlternatives(file, layout);
@@ -306,7 +324,8 @@ public final class LayoutResolver {
       }
       Choice<Layout> times =
           new Readings(file, layout, Profile.hasMidnightReference(traits))
-              .chooseTime(extended, selection.withDefaults(request.options()));
+              .chooseTime(
+                  extended, selection.withDefaults(addSourceTime(userOptions, Layout.EMPTY)));
       if (times.isSettled()) {
         Layout complete = times.candidates().getFirst().withDefaults(layout);
         candidates.add(

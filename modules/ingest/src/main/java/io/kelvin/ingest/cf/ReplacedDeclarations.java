@@ -5,10 +5,14 @@ import io.kelvin.ingest.IngestOptions;
 import io.kelvin.ingest.layout.TimeExpression;
 import io.kelvin.ingest.source.Attributes;
 import io.kelvin.ingest.source.NumericArray;
+import io.kelvin.ingest.source.Overrides;
 import io.kelvin.ingest.source.SourceVariable;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -48,6 +52,32 @@ final class ReplacedDeclarations {
       }
     }
     return declarations;
+  }
+
+  /** Omits a scale or range for all variables if the options of {@code file} give each its own. */
+  static IngestOptions removeCoveredPacking(CfFile file, IngestOptions packing) {
+    Overrides flags = file.getOverrides();
+    return new IngestOptions(
+        null,
+        null,
+        null,
+        List.of(),
+        packing.fillValues(),
+        selectUncovered(
+            file, packing.validRanges(), path -> flags.findValidRange(path, false) != null),
+        selectUncovered(file, packing.scales(), path -> flags.findScale(path, false) != null),
+        false);
+  }
+
+  private static <T> Map<String, T> selectUncovered(
+      CfFile file, Map<String, T> values, Predicate<String> isCovered) {
+    Map<String, T> uncovered = new TreeMap<>(values);
+    if (findVariables(file, IngestOptions.ALL_VARIABLES).stream()
+        .map(SourceVariable::path)
+        .allMatch(isCovered)) {
+      uncovered.remove(IngestOptions.ALL_VARIABLES);
+    }
+    return uncovered;
   }
 
   /** Returns whether a scale of {@code options} is for a variable that declares none. */

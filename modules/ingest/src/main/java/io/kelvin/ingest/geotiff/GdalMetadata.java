@@ -159,11 +159,11 @@ final class GdalMetadata {
     return "scale=%s and offset=%s".formatted(getScale(band), getOffset(band));
   }
 
-  private double getScale(int band) {
+  double getScale(int band) {
     return parseNumber("scale", getBandItem(band, "scale", "1"));
   }
 
-  private double getOffset(int band) {
+  double getOffset(int band) {
     return parseNumber("offset", getBandItem(band, "offset", "0"));
   }
 

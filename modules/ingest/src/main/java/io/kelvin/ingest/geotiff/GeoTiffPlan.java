@@ -1,5 +1,6 @@
 package io.kelvin.ingest.geotiff;
 
+import io.kelvin.core.KelvinException;
 import io.kelvin.core.TileMetadata;
 import io.kelvin.core.crs.Datum;
 import io.kelvin.format.PackedColumn;
@@ -12,11 +13,13 @@ import io.kelvin.format.TileData;
 import io.kelvin.ingest.FileDescription;
 import io.kelvin.ingest.FileDescription.Skipped;
 import io.kelvin.ingest.IngestOptions;
+import io.kelvin.ingest.VariableKeys;
 import io.kelvin.ingest.cf.FileConventions;
 import io.kelvin.ingest.cf.PackingAttributes;
 import io.kelvin.ingest.layout.Candidate;
 import io.kelvin.ingest.layout.Layout;
 import io.kelvin.ingest.layout.LayoutRequest;
+import io.kelvin.ingest.layout.Statements;
 import io.kelvin.ingest.projection.GeographicShift;
 import io.kelvin.ingest.projection.MapProjection;
 import io.kelvin.ingest.projection.PixelCorners;
@@ -67,6 +70,10 @@ public final class GeoTiffPlan implements TilePlan {
   private final List<Band> bands = new ArrayList<>();
   private final SequencedMap<Band, CopiedScaling> unsettledScalings = new LinkedHashMap<>();
   private final Set<String> alternatives = new TreeSet<>();
+
+  /** The alternatives that arise only from the scales of the flags and the layout file. */
+  private final Set<String> flagAlternatives = new TreeSet<>();
+
   private final List<Skipped> skipped = new ArrayList<>();
   private final List<String> warnings = new ArrayList<>();
 
@@ -108,7 +115,8 @@ public final class GeoTiffPlan implements TilePlan {
             .orElse(null);
     metadata = new GdalMetadata(image, auxiliaryXml);
     masks = new PixelMasks(directories, image, raster, metadata, sidecars);
-    selectBands(layout);
+    selectBands(layout, request);
+    layout = addSourceTime(layout, request.statements());
     RasterTime times =
         new RasterTime(
             image,
@@ -123,6 +131,25 @@ public final class GeoTiffPlan implements TilePlan {
     alternatives.addAll(times.listAlternatives(time));
     if (directories.stream().anyMatch(TiffDirectory::isOverview)) {
       skipped.add(new Skipped("overviews", "they repeat the image at lower resolutions"));
+    }
+  }
+
+  /** A STAC item's one time cannot be that of bands which state different times. */
+  private Layout addSourceTime(Layout layout, Statements statements) {
+    String sourceTime = statements.findTime(Layout.GEOTIFF);
+    return sourceTime == null
+            || layout.options().time() != null
+            || (statements.origin() == Statements.Origin.STAC && hasSeveralBandTimes(layout))
+        ? layout
+        : layout.withOptions(layout.options().withTime(sourceTime));
+  }
+
+  private boolean hasSeveralBandTimes(Layout layout) {
+    BandTimes times = new BandTimes(metadata, raster.bandCount, layout.calendar());
+    try {
+      return IntStream.range(0, raster.bandCount).mapToObj(times::findTime).distinct().count() > 1;
+    } catch (KelvinException _) {
+      return false; // The bands' items are unusable, and the source's time replaces them.
     }
   }
 
@@ -189,16 +216,30 @@ public final class GeoTiffPlan implements TilePlan {
         .toArray();
   }
 
-  private void selectBands(Layout layout) {
+  private void selectBands(Layout layout, LayoutRequest request) {
     IngestOptions options = layout.options();
     List<String> names =
         IntStream.rangeClosed(1, raster.bandCount).mapToObj(number -> "band_" + number).toList();
     options.variables().forEach(name -> checkBandName("--variables", name, names));
     Overrides overrides = new Overrides(options, (flag, name) -> checkBandName(flag, name, names));
+    Overrides flags = new Overrides(request.options().options(), (_, name) -> name);
+    StatedPacking statements = new StatedPacking(request, metadata, raster.type, raster.bandCount);
     for (int index = 0; index < names.size(); index++) {
       String name = names.get(index);
       if (options.variables().isEmpty() || options.variables().contains(name)) {
-        bands.add(createBand(index, name, overrides, layout.copiedScaling()));
+        IngestOptions.Scale scale = overrides.findScale(name, false);
+        if (scale != null) {
+          Set<String> target =
+              flags.findScale(name, false) == null ? alternatives : flagAlternatives;
+          findReplacedScaling(index).ifPresent(target::add);
+          statements.findReplacedScaling(index, scale).ifPresent(target::add);
+        }
+        IngestOptions merged =
+            options.withDefaults(
+                statements.createLayer(index, name, scale != null), VariableKeys.LITERAL);
+        bands.add(
+            createBand(
+                index, name, new Overrides(merged, (_, key) -> key), layout.copiedScaling()));
       } else {
         skipped.add(new Skipped(name, "it is not in --variables"));
       }
@@ -228,13 +269,29 @@ public final class GeoTiffPlan implements TilePlan {
       if (mode == null) {
         unsettledScalings.put(band, copied);
       }
-    } else if (hasStatedScale && (copied != null || metadata.hasOwnScaling(index))) {
-      // The numbers of a saved --scale are not those of a file that states others.
-      alternatives.add(copied != null ? copied.toString() : metadata.formatOwnScaling(index));
-    } else if (hasStatedScale && raster.type.isFloatingPoint()) {
-      alternatives.add("floating_point");
     }
     return band;
+  }
+
+  /** The numbers of a saved --scale are not those of a file that states others. */
+  private Optional<String> findReplacedScaling(int index) {
+    if (metadata.hasOwnScaling(index)) {
+      return Optional.of(metadata.formatOwnScaling(index));
+    }
+    return ScalingItems.find(metadata, index)
+        .map(CopiedScaling::toString)
+        .or(() -> Optional.of("floating_point").filter(_ -> raster.type.isFloatingPoint()));
+  }
+
+  /** Returns whether {@code saved}, which this plan applies, was saved for files like this one. */
+  public boolean isSettledBy(Layout saved) {
+    return saved.overrides().containsAll(alternatives)
+        && getAlternatives().containsAll(removeSourceOverrides(saved).overrides());
+  }
+
+  /** Returns {@code layout} without the statements of sources that its scales replace. */
+  public static Layout removeSourceOverrides(Layout layout) {
+    return layout.withoutOverrides(text -> text.startsWith(StatedPacking.OVERRIDE_PREFIX));
   }
 
   /**
@@ -242,13 +299,20 @@ public final class GeoTiffPlan implements TilePlan {
    * range or a scale for one of its bands, and the options of {@code request} have none instead.
    */
   public void checkNoPackingIsLost(Layout saved, LayoutRequest request) {
+    IngestOptions options = request.options().options();
     IngestOptions packing =
         saved
             .options()
-            .selectOmittedPacking(request.options().options(), key -> !findBands(key).isEmpty());
+            .selectOmittedPacking(options, VariableKeys.LITERAL, key -> !findBands(key).isEmpty());
     Map<String, IngestOptions.Scale> scales = new HashMap<>(packing.scales());
-    scales.keySet().removeIf(key -> findBands(key).stream().allMatch(this::declaresScaling));
-    if (!packing.withScales(scales).formatFlags().isEmpty()) {
+    scales
+        .keySet()
+        .removeIf(
+            key ->
+                findBands(key).stream()
+                    .allMatch(
+                        band -> declaresScaling(band) || options.scales().containsKey(band.name)));
+    if (packing.withScales(scales).hasPacking()) {
       throw request.createPackingRefusal(packing.withScales(scales));
     }
   }
@@ -266,7 +330,7 @@ public final class GeoTiffPlan implements TilePlan {
 
   @Override
   public List<String> getAlternatives() {
-    return List.copyOf(alternatives);
+    return Stream.concat(alternatives.stream(), flagAlternatives.stream()).distinct().toList();
   }
 
   private static String checkBandName(String flag, String name, List<String> names) {

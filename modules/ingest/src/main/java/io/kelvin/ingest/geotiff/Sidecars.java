@@ -9,43 +9,69 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
-import java.util.Collections;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
  * The files beside the image at {@code imagePath} in which GDAL keeps what its tags do not hold.
  */
 public record Sidecars(Path imagePath) {
-  private static final String AUXILIARY_SUFFIX = ".aux.xml";
-  private static final String MASK_SUFFIX = ".msk";
-  private static final List<String> WORLD_SUFFIXES = List.of(".tfw", ".tifw", ".tiffw", ".wld");
+  /** The suffixes with which a sidecar is found: none, and those of the compressors. */
+  public static final List<String> COMPRESSION_SUFFIXES = List.of("", ".gz", ".bz2");
 
-  /**
-   * Returns the names that the sidecars of {@code imageName} can have.
-   *
-   * @param isExhaustive false for only the usual names of a .tif's sidecars, as each costs a
-   *     request
-   */
-  public static List<String> listNames(String imageName, boolean isExhaustive) {
-    String stem = removeExtension(imageName);
-    if (!isExhaustive) {
-      return imageName.matches("(?is).*\\.tiff?")
-          ? List.of(
-              imageName + AUXILIARY_SUFFIX,
-              imageName + MASK_SUFFIX,
-              stem + WORLD_SUFFIXES.getFirst())
-          : List.of();
+  private static final Pattern COMPRESSION_SUFFIX = Pattern.compile("(?i)\\.(gz|bz2)$");
+
+  /** An image has at most one sidecar of each kind. */
+  public enum Kind {
+    AUXILIARY_XML(".aux.xml"),
+    MASK(".msk"),
+    WORLD_FILE(".tfw .tifw .tiffw .wld");
+
+    private final String suffixes;
+
+    Kind(String suffixes) {
+      this.suffixes = suffixes;
     }
-    return Stream.concat(
-            expandNames(imageName, List.of(AUXILIARY_SUFFIX, MASK_SUFFIX)),
-            expandNames(stem, WORLD_SUFFIXES))
-        .toList();
+
+    /** Returns the name that GDAL gives this sidecar of {@code imageName}, uncompressed. */
+    public String getUsualName(String imageName) {
+      return listNames(imageName).getFirst();
+    }
+
+    /** Returns all names of this sidecar of {@code imageName}, in order of precedence. */
+    public List<String> listNames(String imageName) {
+      String name = removeCompression(imageName);
+      String prefix = this == WORLD_FILE ? removeExtension(name) : name;
+      List<String> names = new ArrayList<>();
+      for (String compression : COMPRESSION_SUFFIXES) {
+        for (String suffix : suffixes.split(" ", -1)) {
+          names.add(prefix + suffix + compression);
+          names.add(prefix + suffix.toUpperCase(Locale.ROOT) + compression);
+        }
+      }
+      return names;
+    }
+  }
+
+  /** Returns the text with which the names of {@code imageName} and of all its sidecars start. */
+  public static String getCommonPrefix(String imageName) {
+    String name = removeCompression(imageName);
+    return name.contains(".") ? removeExtension(name) + "." : name;
+  }
+
+  public static boolean isSidecarName(String name) {
+    String lowerCaseName = removeCompression(name).toLowerCase(Locale.ROOT);
+    return Stream.of(Kind.values())
+        .flatMap(kind -> Stream.of(kind.suffixes.split(" ", -1)))
+        .anyMatch(lowerCaseName::endsWith);
   }
 
   /** Returns whether the image has no sidecar that ingest reads. */
@@ -75,29 +101,54 @@ public record Sidecars(Path imagePath) {
 
   /** GDAL also writes an .aux.xml beside a NetCDF or HDF5 file, which ingest does not read. */
   private List<Optional<Path>> listByKind() {
-    return isTiff()
-        ? List.of(findAuxiliaryXml(), findMask(), findWorldFile())
-        : Collections.nCopies(3, Optional.empty());
+    boolean mayBeTiff = isCompressed(imagePath) || isTiff(imagePath);
+    return Stream.of(Kind.values())
+        .map(kind -> mayBeTiff ? findFile(kind) : Optional.<Path>empty())
+        .toList();
   }
 
-  private boolean isTiff() {
+  /** Recognizes the format by content, as the reader does. */
+  public static boolean isTiff(Path path) {
     try {
-      return Files.isRegularFile(imagePath) && readFile(imagePath, GeoTiffPlan::hasTiffSignature);
+      return Files.isRegularFile(path) && readFile(path, GeoTiffPlan::hasTiffSignature);
     } catch (UncheckedIOException | KelvinException _) {
       return false; // Reading the image reports the failure.
     }
   }
 
   Optional<Path> findAuxiliaryXml() {
-    return findFile(getImageName(), List.of(AUXILIARY_SUFFIX));
+    return findFile(Kind.AUXILIARY_XML).map(Sidecars::checkReadable);
   }
 
   Optional<Path> findMask() {
-    return findFile(getImageName(), List.of(MASK_SUFFIX));
+    return findFile(Kind.MASK).map(Sidecars::checkReadable);
   }
 
   Optional<Path> findWorldFile() {
-    return findFile(removeExtension(getImageName()), WORLD_SUFFIXES);
+    return findFile(Kind.WORLD_FILE).map(Sidecars::checkReadable);
+  }
+
+  private static Path checkReadable(Path path) {
+    String problem = null;
+    if (!Files.isRegularFile(path)) {
+      problem = "is no regular file, or a link to none; repair or remove it";
+    } else if (path.toFile().length() == 0) {
+      problem = "is empty, as after an interrupted copy; repair or remove it";
+    } else if (isCompressed(path)) {
+      problem = "is compressed, but its image is not; decompress it";
+    }
+    if (problem != null) {
+      throw Failures.createInvalid("sidecar " + path.getFileName() + " " + problem);
+    }
+    return path;
+  }
+
+  private static boolean isCompressed(Path path) {
+    return COMPRESSION_SUFFIX.matcher(path.toString()).find();
+  }
+
+  private static String removeCompression(String name) {
+    return COMPRESSION_SUFFIX.matcher(name).replaceFirst("");
   }
 
   private static String removeExtension(String name) {
@@ -132,19 +183,26 @@ public record Sidecars(Path imagePath) {
         });
   }
 
-  private String getImageName() {
-    return String.valueOf(imagePath.getFileName());
+  /** Looks beside the image and then, if that is a symbolic link, beside its target. */
+  public Optional<Path> findFile(Kind kind) {
+    return findFile(imagePath, kind)
+        .or(() -> findLinkTarget().flatMap(target -> findFile(target, kind)));
   }
 
-  private static Stream<String> expandNames(String prefix, List<String> suffixes) {
-    return suffixes.stream()
-        .flatMap(suffix -> Stream.of(prefix + suffix, prefix + suffix.toUpperCase(Locale.ROOT)));
+  private Optional<Path> findLinkTarget() {
+    try {
+      return Files.isSymbolicLink(imagePath)
+          ? Optional.of(imagePath.toRealPath())
+          : Optional.empty();
+    } catch (IOException _) {
+      return Optional.empty(); // Reading the image reports the failure.
+    }
   }
 
-  private Optional<Path> findFile(String prefix, List<String> suffixes) {
-    return expandNames(prefix, suffixes)
-        .map(imagePath::resolveSibling)
-        .filter(Files::isRegularFile)
+  private static Optional<Path> findFile(Path image, Kind kind) {
+    return kind.listNames(String.valueOf(image.getFileName())).stream()
+        .map(image::resolveSibling)
+        .filter(path -> Files.exists(path, LinkOption.NOFOLLOW_LINKS))
         .findFirst();
   }
 }

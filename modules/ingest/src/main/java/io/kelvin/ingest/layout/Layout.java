@@ -2,6 +2,7 @@ package io.kelvin.ingest.layout;
 
 import io.kelvin.core.Json;
 import io.kelvin.ingest.IngestOptions;
+import io.kelvin.ingest.VariableKeys;
 import io.kelvin.ingest.source.Failures;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -10,12 +11,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * States how a file is read. A null or empty member is left to the next source: options, a saved
- * layout, a profile, and at last the file's declarations.
+ * States how a file is read. A null or empty member is left to the next layer; see {@link
+ * LayoutRequest}.
  *
  * @param options the position, time, variables and packing, as the flags state them
  * @param format {@link #GEOTIFF} or {@link #NETCDF}, if the layout applies to only that format
@@ -147,10 +149,15 @@ public record Layout(
 
   /** Returns this layout with the members of {@code defaults} that it lacks. */
   public Layout withDefaults(Layout defaults) {
+    return withDefaults(defaults, VariableKeys.LITERAL);
+  }
+
+  /** Like {@link #withDefaults(Layout)}, for two layouts that can both state a packing. */
+  Layout withDefaults(Layout defaults, VariableKeys keys) {
     Map<String, String> aliases = new TreeMap<>(defaults.labelAliases);
     aliases.putAll(labelAliases);
     return new Layout(
-            options.withDefaults(defaults.options),
+            options.withDefaults(defaults.options, keys),
             format != null ? format : defaults.format,
             calendar != null ? calendar : defaults.calendar,
             copiedScaling != null ? copiedScaling : defaults.copiedScaling,
@@ -231,6 +238,13 @@ public record Layout(
     List<String> union = Stream.concat(overrides.stream(), alternatives.stream()).toList();
     return new Layout(
         options, format, calendar, copiedScaling, labelAliases, matchesByIndex, granuleKey, union);
+  }
+
+  /** Returns this layout without the overrides that meet {@code condition}. */
+  public Layout withoutOverrides(Predicate<String> condition) {
+    List<String> rest = overrides.stream().filter(condition.negate()).toList();
+    return new Layout(
+        options, format, calendar, copiedScaling, labelAliases, matchesByIndex, granuleKey, rest);
   }
 
   public boolean isOverridden(String alternative) {

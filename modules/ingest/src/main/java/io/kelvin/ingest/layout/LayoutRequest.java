@@ -3,6 +3,7 @@ package io.kelvin.ingest.layout;
 import io.kelvin.core.KelvinException;
 import io.kelvin.core.ShellWords;
 import io.kelvin.ingest.IngestOptions;
+import io.kelvin.ingest.VariableKeys;
 import io.kelvin.ingest.source.Failures;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -11,25 +12,48 @@ import java.util.Map;
 import java.util.function.Predicate;
 
 /**
- * What a caller states about the files that it reads.
+ * What a caller states about the file that it reads. Each part of the layout, and the packing of
+ * each variable, comes from the first layer that has it: the flags, the layout file, a saved
+ * layout, the statements, a profile, and the file's declarations. Fill values add up.
  *
- * @param options the flags, as a layout
  * @param savedLayouts the dataset's layouts, the oldest first
- * @param commandWords the start of the command that a refusal prints, up to the file's path
+ * @param commandWords the start of the command that a refusal prints
  */
-public record LayoutRequest(Layout options, List<Layout> savedLayouts, List<String> commandWords) {
+public record LayoutRequest(
+    Layout flags,
+    Layout layoutFile,
+    List<Layout> savedLayouts,
+    Statements statements,
+    List<String> commandWords) {
   public static final int MAX_PRINTED_CANDIDATE_COUNT = 12;
+
+  public LayoutRequest(Layout flags, List<Layout> savedLayouts, List<String> commandWords) {
+    this(flags, Layout.EMPTY, savedLayouts, Statements.NONE, commandWords);
+  }
+
+  /** Returns the flags over the layout file. The packing needs {@link #mergeLayers}. */
+  public Layout options() {
+    return flags.withDefaults(layoutFile);
+  }
+
+  /** Merges the layers that {@code --save-layout} stores, for the file of {@code keys}. */
+  public Layout mergeLayers(Layout saved, VariableKeys keys) {
+    return flags.withDefaults(layoutFile, keys).withDefaults(saved, keys);
+  }
 
   public static LayoutRequest fromOptions(IngestOptions options) {
     return new LayoutRequest(
         Layout.fromOptions(options), List.of(), List.of("kelvin", "ingest", "DATASET"));
   }
 
-  /** Returns this request with {@code path} as the last word of its command. */
+  /** Returns this request with {@code path}, or the flags that list it, at its command's end. */
   public LayoutRequest withFile(String path) {
     List<String> words = new ArrayList<>(commandWords);
-    words.add(path.startsWith("-") ? "./" + path : path);
-    return new LayoutRequest(options, savedLayouts, words);
+    words.addAll(
+        statements.sourceWords().isEmpty()
+            ? List.of(path.startsWith("-") ? "./" + path : path)
+            : statements.sourceWords());
+    return new LayoutRequest(flags, layoutFile, savedLayouts, statements, words);
   }
 
   /** Returns the saved layouts whose format and variables {@code file} has, the newest first. */
@@ -64,7 +88,7 @@ public record LayoutRequest(Layout options, List<Layout> savedLayouts, List<Stri
   /** Names what a layout is merged from: the options, {@code saved}, profiles and declarations. */
   public List<String> listSources(Layout saved, FileTraits file, Predicate<Layout> condition) {
     List<String> sources = new ArrayList<>();
-    if (!options.toJson().isEmpty()) {
+    if (!options().toJson().isEmpty()) {
       sources.add("options");
     }
     if (!saved.equals(Layout.EMPTY)) {
@@ -83,10 +107,11 @@ public record LayoutRequest(Layout options, List<Layout> savedLayouts, List<Stri
 
   /** Returns the error for the {@code packing} of a saved layout that does not fit the file. */
   public KelvinException createPackingRefusal(IngestOptions packing) {
+    Layout combined = flags.withDefaults(Layout.fromOptions(packing));
     return createRefusal(
-        "the dataset's saved layout has %s, but was saved for other variables, data types or metadata; if these values are not this file's, give its own, such as --scale 1"
+        "the dataset's saved layout has %s, but was saved for other variables, data types or metadata; if these values are not this file's, give its own, such as --scale 1, --valid-range none or --fill nan"
             .formatted(ShellWords.join(packing.formatFlags())),
-        List.of(new Candidate(Layout.fromOptions(packing), "the saved values apply")));
+        List.of(new Candidate(combined, "the saved values apply")));
   }
 
   /** Returns the error that states {@code problem}, and each candidate's effect and command. */
@@ -95,7 +120,7 @@ public record LayoutRequest(Layout options, List<Layout> savedLayouts, List<Stri
     message.append(candidates.isEmpty() ? "" : "; run the command of the right interpretation:");
     for (Candidate candidate : candidates.stream().limit(MAX_PRINTED_CANDIDATE_COUNT).toList()) {
       List<String> words = new ArrayList<>(commandWords);
-      words.addAll(candidate.layout().withDefaults(options).formatFlags());
+      words.addAll(formatFlags(candidate.layout()));
       words.add("--save-layout");
       message.append("\n  ").append(candidate.effect().replaceAll("\\p{Cntrl}", " "));
       message.append("\n    ").append(ShellWords.join(words));
@@ -104,5 +129,13 @@ public record LayoutRequest(Layout options, List<Layout> savedLayouts, List<Stri
       message.append("\n  and more");
     }
     return Failures.createInvalid(message.toString());
+  }
+
+  /** The command names the file and not its manifest, so it needs the manifest's time as a flag. */
+  private List<String> formatFlags(Layout selection) {
+    boolean needsTime = statements.sourceWords().isEmpty() && options().options().time() == null;
+    IngestOptions time = IngestOptions.DEFAULTS.withTime(needsTime ? statements.time() : null);
+    // The command repeats --layout, and so needs only the flags over it.
+    return selection.withDefaults(flags).withDefaults(Layout.fromOptions(time)).formatFlags();
   }
 }

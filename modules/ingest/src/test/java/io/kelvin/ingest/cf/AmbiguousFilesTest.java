@@ -428,7 +428,9 @@ class AmbiguousFilesTest {
     MemoryFile both = createValues(PackedType.INT16).add("/u", "n=1");
     List<Layout> scale = List.of(single.createLayoutToSave(List.of(), "--scale", "0.5"));
     assertRefused(() -> both.read(scale), "saved layout has --scale 0.5");
-    assertArrayEquals(new double[] {50}, decode(both.read(scale, "--scale", "v=0.5"), "v"));
+    assertRefused(() -> both.read(scale, "--scale", "v=0.5"), "saved layout has --scale 0.5");
+    assertArrayEquals(
+        new double[] {50}, decode(both.read(scale, "--scale", "v=0.5", "--scale", "u=1"), "v"));
     List<Layout> fills =
         List.of(both.createLayoutToSave(List.of(), "--fill", "v=100", "--fill", "u=1"));
     assertRefused(() -> single.read(fills), "saved layout has --fill v=100.0");

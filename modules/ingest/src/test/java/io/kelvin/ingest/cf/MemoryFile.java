@@ -132,7 +132,14 @@ final class MemoryFile {
   }
 
   private CfTilePlan createPlan(List<Layout> savedLayouts, String... flags) {
-    LayoutRequest request = createRequest(savedLayouts, flags);
+    return createPlan(createRequest(savedLayouts, flags));
+  }
+
+  TileData read(LayoutRequest request) {
+    return createPlan(request).read();
+  }
+
+  private CfTilePlan createPlan(LayoutRequest request) {
     Layout layout = new LayoutResolver(createContainer(), FILE_NAME, request).resolve().layout();
     return new CfTilePlan(createContainer(), FILE_NAME, layout, request);
   }

@@ -1,0 +1,29 @@
+# Replacing within one command
+
+## Problem
+
+`--replace` must not end a tile whose own file is a source of the same command. Sources are ingested while they are listed, so that is unknown until the listing ends (K775).
+
+## Options
+
+They were compared by argument.
+
+| Option | Verdict |
+|---|---|
+| List everything first | Holds every source in memory, and downloads every archive twice, also when nothing is superseded |
+| Block the upload until the listing ends | The listing waits for a free upload thread, so the command would deadlock |
+| Let the later name or the newer file win | A guess from a name, and a copy changes the time |
+| **Set the source aside, and submit it again at the end** | Chosen. Only a source that would end another source's tile pays |
+
+A command of local files, a single archive, or a list of under 128 entries has ended its listing before its first upload. A source with its tile's recorded location never waits.
+A failed listing may hide the tile's file, so after one nothing is superseded.
+
+## Members with one name
+
+| Option | Verdict |
+|---|---|
+| Always put the archive's name in the id | Every stored member would be its own duplicate |
+| Only if the command has the name twice | The id would depend on the command, and `--replace` with next month's archive alone would still end last month's tile |
+| **Only if another archive's tile has the name, and the catalog finds no duplicate** | Chosen (K790). A revision in a renamed archive still replaces its tile |
+
+The shard is that of the plain name, so one machine sees all members of that name, in turn.

@@ -1,0 +1,177 @@
+package io.kelvin.ingest.geotiff;
+
+import io.kelvin.core.KelvinException;
+import io.kelvin.format.PackedType;
+import io.kelvin.ingest.IngestOptions;
+import io.kelvin.ingest.IngestOptions.Scale;
+import io.kelvin.ingest.layout.Candidate;
+import io.kelvin.ingest.layout.Layout;
+import io.kelvin.ingest.layout.LayoutRequest;
+import io.kelvin.ingest.layout.Statements;
+import io.kelvin.ingest.source.Failures;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Checks the packing that {@link Statements} give a GeoTIFF against its type and own scaling. */
+record StatedPacking(LayoutRequest request, GdalMetadata metadata, PackedType type, int bandCount) {
+  /** Starts the override of a saved layout that names the statement which its scale replaces. */
+  static final String OVERRIDE_PREFIX = "source's ";
+
+  private static final Scale IDENTITY = new Scale(1, 0);
+
+  /** Tags and catalogs often hold a scaling that was rounded to float32. */
+  private static final double RELATIVE_TOLERANCE = 1e-6;
+
+  /**
+   * Returns the layer of the statements for the band {@code name}.
+   *
+   * @param hasHigherScale whether a flag or a layout scales the band
+   */
+  IngestOptions createLayer(int index, String name, boolean hasHigherScale) {
+    Statements.Band band = findBand(index).orElse(null);
+    Scale stated = band == null ? null : findScale(band, index);
+    if (stated == null && !hasHigherScale && !metadata.hasOwnScaling(index)) {
+      checkLookup();
+    }
+    if (band == null) {
+      return IngestOptions.DEFAULTS;
+    }
+    if (stated == null || isSame(stated, getOwnScale(index))) {
+      return createOptions(name, band, stated);
+    }
+    if (band.isChosenByName() && metadata.hasOwnScaling(index)) {
+      return IngestOptions.DEFAULTS; // The file was repacked, so the fill value is stale too.
+    }
+    Optional<String> problem = findContradiction(band, stated, index);
+    if (problem.isEmpty()) {
+      return createOptions(name, band, stated);
+    }
+    if (!hasHigherScale) {
+      throw createRefusal(name, stated, getOwnScale(index), problem.get());
+    }
+    return createOptions(name, band, null);
+  }
+
+  /** Returns the override for a stated scaling that differs from the user's {@code scale}. */
+  Optional<String> findReplacedScaling(int index, Scale scale) {
+    return findBand(index)
+        .map(band -> findScale(band, index))
+        .filter(stated -> !isSame(stated, scale))
+        .map(stated -> OVERRIDE_PREFIX + formatScale(stated));
+  }
+
+  private Optional<Statements.Band> findBand(int index) {
+    List<Statements.Band> bands = request.statements().bands();
+    if (bands.size() == 1 || (bands.size() > bandCount && bands.stream().distinct().count() == 1)) {
+      return Optional.of(bands.getFirst());
+    }
+    if (bands.size() > bandCount
+        && bands.stream()
+            .anyMatch(
+                band ->
+                    band.scale() != null
+                        || band.offset() != null
+                        || !band.fillValues().isEmpty())) {
+      throw Failures.createInvalid(
+          "the STAC item states the packing of %d bands, but the file has %d; ingest it without --stac"
+              .formatted(bands.size(), bandCount));
+    }
+    return bands.stream().skip(index).findFirst();
+  }
+
+  /** The file supplies the factor or the offset that {@code band} omits. */
+  private @Nullable Scale findScale(Statements.Band band, int index) {
+    if (band.scale() == null && band.offset() == null) {
+      return null;
+    }
+    Scale own = getOwnScale(index);
+    return new Scale(
+        Objects.requireNonNullElse(band.scale(), own.factor()),
+        Objects.requireNonNullElse(band.offset(), own.offset()));
+  }
+
+  private Scale getOwnScale(int index) {
+    return new Scale(metadata.getScale(index), metadata.getOffset(index));
+  }
+
+  /** Returns the evidence that the file has other values than {@code band} describes. */
+  private Optional<String> findContradiction(Statements.Band band, Scale stated, int index) {
+    String typeName = type.name().toLowerCase(Locale.ROOT);
+    if (band.dataType() == null ? type.isFloatingPoint() : !typeName.equals(band.dataType())) {
+      return Optional.of(
+          "its values are %s%s, and so may be unpacked already"
+              .formatted(typeName, band.dataType() == null ? "" : ", not " + band.dataType()));
+    }
+    Scale own = getOwnScale(index);
+    if ((band.scale() == null || band.offset() == null) && own.factor() != 1 && own.offset() != 0) {
+      return Optional.of("it declares " + formatScale(own));
+    }
+    return ScalingItems.find(metadata, index)
+        .filter(copied -> band.isChosenByName())
+        .filter(
+            copied ->
+                !isClose(copied.factor(), stated.factor())
+                    || !isClose(copied.offset(), stated.offset()))
+        .map(copied -> "it has the metadata " + copied);
+  }
+
+  private static IngestOptions createOptions(
+      String name, Statements.Band band, @Nullable Scale scale) {
+    List<Double> fillValues = band.fillValues();
+    return new IngestOptions(
+        null,
+        null,
+        null,
+        List.of(),
+        fillValues.isEmpty() ? Map.of() : Map.of(name, fillValues),
+        Map.of(),
+        scale == null ? Map.of() : Map.of(name, scale),
+        false);
+  }
+
+  private void checkLookup() {
+    String failure = request.statements().lookupFailure();
+    if (failure != null) {
+      throw Failures.createInvalid(
+          "its STAC collection may state its scaling, but cannot be read (%s); give --scale, such as --scale 1"
+              .formatted(failure));
+    }
+  }
+
+  private KelvinException createRefusal(String name, Scale stated, Scale own, String evidence) {
+    if (request.statements().origin() == Statements.Origin.PRODUCT) {
+      return Failures.createInvalid(
+          "the product of this name has %s, but %s; use the original file, or ingest it without --scenes"
+              .formatted(formatScale(stated), evidence));
+    }
+    return request.createRefusal(
+        "STAC states %s for %s, but %s".formatted(formatScale(stated), name, evidence),
+        List.of(
+            createCandidate(name, stated, "STAC's scaling applies"),
+            createCandidate(
+                name,
+                own,
+                own.equals(IDENTITY) ? "the values are unpacked" : "the file's scaling applies")));
+  }
+
+  private static Candidate createCandidate(String name, Scale scale, String effect) {
+    return new Candidate(
+        Layout.fromOptions(IngestOptions.DEFAULTS.withScales(Map.of(name, scale))), effect);
+  }
+
+  private static String formatScale(Scale scale) {
+    return "scale=%s and offset=%s".formatted(scale.factor(), scale.offset());
+  }
+
+  private static boolean isSame(Scale first, Scale second) {
+    return isClose(first.factor(), second.factor()) && isClose(first.offset(), second.offset());
+  }
+
+  private static boolean isClose(double first, double second) {
+    return Math.abs(first - second) <= RELATIVE_TOLERANCE * Math.abs(first);
+  }
+}

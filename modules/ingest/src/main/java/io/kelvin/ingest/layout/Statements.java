@@ -1,0 +1,54 @@
+package io.kelvin.ingest.layout;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a manifest, a STAC item or a product's name states about one file. It is never saved.
+ *
+ * @param time an ISO 8601 instant for all readings
+ * @param bands the packing of a GeoTIFF, in the order of its bands; a single entry is for them all
+ * @param lookupFailure why further statements about the scaling could not be read
+ * @param sourceWords the flags that name the file together with its statements, if there are such
+ */
+public record Statements(
+    Origin origin,
+    @Nullable String time,
+    List<Band> bands,
+    @Nullable String lookupFailure,
+    List<String> sourceWords) {
+  public static final Statements NONE = ofManifest(null);
+
+  /** Only a manifest's statements apply to other formats than GeoTIFF. */
+  public enum Origin {
+    MANIFEST,
+    STAC,
+    PRODUCT
+  }
+
+  /**
+   * The packing of one band.
+   *
+   * @param dataType of the packed values, such as {@code uint16}
+   * @param isChosenByName whether the scaling is that of all files with this name or asset key
+   */
+  public record Band(
+      @Nullable Double scale,
+      @Nullable Double offset,
+      List<Double> fillValues,
+      @Nullable String dataType,
+      boolean isChosenByName) {}
+
+  public static Statements ofManifest(@Nullable String time) {
+    return new Statements(Origin.MANIFEST, time, List.of(), null, List.of());
+  }
+
+  public static Statements ofProduct(Band band) {
+    return new Statements(Origin.PRODUCT, null, List.of(band), null, List.of());
+  }
+
+  /** Returns the time for a file of {@code format}, a value of {@link Layout#format}. */
+  public @Nullable String findTime(String format) {
+    return origin == Origin.MANIFEST || format.equals(Layout.GEOTIFF) ? time : null;
+  }
+}

@@ -1,0 +1,114 @@
+package io.kelvin.sources;
+
+import io.kelvin.core.Json;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The packing of an asset's bands. Each field comes from the first of the asset, the item's
+ * properties and the collection's definition of the asset; in each, from the band first.
+ *
+ * @param definition the asset's entry in the collection's {@code item_assets}
+ */
+record StacBands(
+    Map<String, Object> asset, Map<String, Object> properties, Map<String, Object> definition) {
+  private static final String SCALE = "raster:scale";
+  private static final String OFFSET = "raster:offset";
+
+  /**
+   * Earth Search states the offset of Sentinel-2 even where these say that the pixels include it.
+   */
+  private static final List<String> APPLIED_OFFSET_KEYS =
+      List.of("earthsearch:boa_offset_applied", "sentinel:boa_offset_applied");
+
+  List<SourceEntry.Band> parseBands() {
+    List<List<Map<String, Object>>> lists =
+        Stream.of(asset, properties, definition).map(StacBands::listBands).toList();
+    // The item's list may cover all its assets, so it does not outrank the asset's definition.
+    int bandCount =
+        Stream.of(lists.get(0), lists.get(2), lists.get(1))
+            .mapToInt(List::size)
+            .filter(size -> size > 0)
+            .findFirst()
+            .orElse(1);
+    return IntStream.range(0, bandCount)
+        .mapToObj(
+            index -> {
+              List<Map<String, Object>> bands =
+                  lists.stream()
+                      .map(
+                          list ->
+                              list.size() == bandCount ? list.get(index) : Map.<String, Object>of())
+                      .toList();
+              return parseBand(
+                  mergeFields(List.of(bands.get(0), asset, bands.get(1), properties)),
+                  mergeFields(List.of(bands.get(2), definition)));
+            })
+        .toList();
+  }
+
+  /** Returns the bands with the field names of STAC 1.1. Version 1.0 has {@code raster:bands}. */
+  private static List<Map<String, Object>> listBands(Map<String, Object> owner) {
+    List<Map<String, Object>> bands = StacAssets.getObjects(owner, "bands");
+    List<Map<String, Object>> rasterBands = StacAssets.getObjects(owner, "raster:bands");
+    if (rasterBands.isEmpty()) {
+      return bands;
+    }
+    List<Map<String, Object>> merged = new ArrayList<>();
+    for (int index = 0; index < rasterBands.size(); index++) {
+      Map<String, Object> band = rasterBands.get(index);
+      merged.add(
+          mergeFields(
+              List.of(
+                  Json.createObject(SCALE, band.get("scale"), OFFSET, band.get("offset")),
+                  band,
+                  bands.size() == rasterBands.size() ? bands.get(index) : Map.of())));
+    }
+    return merged;
+  }
+
+  /** Takes each field from the first of {@code objects} in which it is not null. */
+  private static Map<String, Object> mergeFields(List<Map<String, Object>> objects) {
+    Map<String, Object> fields = new HashMap<>();
+    // Unlike put, putIfAbsent also replaces a null.
+    objects.forEach(object -> object.forEach(fields::putIfAbsent));
+    return fields;
+  }
+
+  private static SourceEntry.Band parseBand(
+      Map<String, Object> itemFields, Map<String, Object> collectionFields) {
+    boolean isScaledByItem = itemFields.get(SCALE) != null || itemFields.get(OFFSET) != null;
+    Map<String, Object> fields = mergeFields(List.of(itemFields, collectionFields));
+    Double scale = findNumber(fields, SCALE);
+    Double offset = findNumber(fields, OFFSET);
+    if (offset != null
+        && APPLIED_OFFSET_KEYS.stream().anyMatch(key -> Boolean.TRUE.equals(fields.get(key)))) {
+      offset = 0.0;
+    }
+    Object dataType = fields.get("data_type");
+    return new SourceEntry.Band(
+        scale,
+        offset,
+        parseNodata(fields),
+        dataType == null || dataType.equals("other") ? null : Json.asString(dataType, "data_type"),
+        !isScaledByItem && (scale != null || offset != null));
+  }
+
+  private static @Nullable Double findNumber(Map<String, Object> fields, String key) {
+    return fields.get(key) == null ? null : Json.getDouble(fields, key);
+  }
+
+  /** The texts "nan", "inf" and "-inf" name values that are always missing. */
+  private static List<Double> parseNodata(Map<String, Object> fields) {
+    Object stated = fields.get("nodata") != null ? fields.get("nodata") : fields.get("file:nodata");
+    return (stated instanceof List<?> values ? values.stream() : Stream.ofNullable(stated))
+        .filter(value -> !String.valueOf(value).matches("(?i)nan|[-+]?inf"))
+        .map(value -> Json.asDouble(value, "nodata"))
+        .toList();
+  }
+}

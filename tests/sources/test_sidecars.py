@@ -1,0 +1,101 @@
+"""A sidecar that exists is applied, or its image is refused."""
+
+import bz2
+import gzip
+import tarfile
+from pathlib import Path
+
+import pytest
+
+import kelvin
+from sources.granules import DOUBLING_SIDECAR, sum_by_day, write_raster
+from sources.servers import ACCESS_KEY, SECRET_KEY, FileServer, run_s3_server
+
+OPTIONS = {"time": "2026-01-01", "skip_unchanged": True, "replace": True}
+SCALED_SUMS = {0: 66}
+
+
+def write_scaled_raster(path: Path) -> Path:
+    write_raster(path, 3)
+    Path(f"{path}.aux.xml").write_bytes(DOUBLING_SIDECAR)
+    return path
+
+
+def compress_files(directory: Path) -> None:
+    """Do what `gzip -r` does."""
+    for path in list(directory.iterdir()):
+        Path(f"{path}.gz").write_bytes(gzip.compress(path.read_bytes()))
+        path.unlink()
+
+
+def assert_scaled_and_then_skipped(client: kelvin.Client, dataset: str, source: Path | str) -> None:
+    assert [client.ingest(dataset, source, **OPTIONS)[0].skipped for _ in range(2)] == [False, True]
+    assert sum_by_day(client, dataset, "band_1") == SCALED_SUMS
+
+
+@pytest.mark.filterwarnings("error::UserWarning")
+def test_finds_local_sidecars(client: kelvin.Client, tmp_path: Path) -> None:
+    compress_files(write_scaled_raster(tmp_path / "compressed/a.tif").parent)
+    assert_scaled_and_then_skipped(client, "compressed", tmp_path / "compressed")
+
+    target = write_scaled_raster(tmp_path / "linked/z.tif")
+    (target.parent / "b.tif").symlink_to("z.tif")
+    (target.parent / "a.tif").symlink_to("b.tif")
+    assert_scaled_and_then_skipped(client, "link", target.parent / "a.tif")
+    with tarfile.open(archive_path := tmp_path / "linked.tar", "w") as archive:
+        archive.add(target.parent, "linked")
+    with pytest.warns(UserWarning, match="further path.*linked.tar!/linked/a.tif"):
+        assert_scaled_and_then_skipped(client, "linked_tar", archive_path)
+
+
+@pytest.mark.parametrize(
+    ("name", "url_path"),
+    [
+        ("a.gtif", "a.gtif"),
+        ("77", "77"),
+        ("a.tif", "a.tif?token=1"),
+        ("2026/a.tif", "latest.tif"),
+        ("a.tif", "a.tif.gz"),
+    ],
+)
+def test_finds_remote_sidecars(
+    client: kelvin.Client, server: FileServer, tmp_path: Path, name: str, url_path: str
+) -> None:
+    write_scaled_raster(server.directory / name)
+    server.redirects["/latest.tif"] = "/2026/a.tif"
+    if url_path.endswith(".gz"):
+        compress_files(server.directory)
+    assert_scaled_and_then_skipped(client, tmp_path.name, f"{server.url}/{url_path}")
+
+
+def test_finds_sidecars_in_listing_of_bucket(
+    client: kelvin.Client, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    files = {"archive/a b.tif": write_raster(tmp_path / "a.tif", 3).read_bytes()}
+    files["archive/a b.tif.AUX.XML.bz2"] = bz2.compress(DOUBLING_SIDECAR)
+    with run_s3_server(tmp_path / "s3", files) as endpoint:
+        monkeypatch.setenv("AWS_ENDPOINT_URL", endpoint)
+        monkeypatch.setenv("AWS_ACCESS_KEY_ID", ACCESS_KEY)
+        monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", SECRET_KEY)
+        assert_scaled_and_then_skipped(client, "bucket", "s3://archive/")
+
+
+@pytest.mark.parametrize("status", [403, 410])
+def test_refused_sidecar_fails_its_image(client: kelvin.Client, server: FileServer, status: int) -> None:
+    write_scaled_raster(server.directory / "a.tif")
+    server.faults["/a.tif.aux.xml"] = [status]
+    with pytest.raises(kelvin.IngestError, match=f"aux.xml: HTTP status {status}"):
+        client.ingest(f"refused{status}", f"{server.url}/a.tif", **OPTIONS)
+
+
+@pytest.mark.parametrize("absent_status", [400, 403])
+def test_server_that_hides_absent_files(client: kelvin.Client, server: FileServer, absent_status: int) -> None:
+    dataset, url = f"hidden{absent_status}", f"{server.url}/a.tif"
+    write_scaled_raster(server.directory / "a.tif")
+    server.absent_status = absent_status
+    with pytest.warns(UserWarning, match=f"answers {absent_status} for absent files"):
+        assert_scaled_and_then_skipped(client, dataset, url)
+    server.faults["/a.tif.aux.xml"] = [absent_status] * 2
+    with pytest.raises(kelvin.IngestError, match="was read with a sidecar"):
+        client.ingest(dataset, url, **OPTIONS)
+    assert sum_by_day(client, dataset, "band_1") == SCALED_SUMS
