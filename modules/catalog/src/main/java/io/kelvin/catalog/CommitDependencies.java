@@ -20,10 +20,14 @@ public final class CommitDependencies {
   private final Map<String, String> unitsByName = new HashMap<>();
   private final Map<String, String> sourcesByName = new HashMap<>();
   private final Map<String, String> namesBySource = new HashMap<>();
+  private final Declarations declarations;
 
   /** Fails with INVALID_INPUT if the summary of {@code commit} is invalid. */
   public CommitDependencies(CommitTile commit) {
     this.commit = commit;
+    declarations =
+        Declarations.create(
+            commit.getMetadata().getDeclarationsList(), commit.getMetadata().getSourcesList());
     Bounds bounds = commit.getVariablesCount() == 0 ? null : UploadChecks.validateSummary(commit);
     profile =
         bounds == null || !commit.hasPositionHash() ? null : TileProfile.ofUpload(commit, bounds);
@@ -39,6 +43,7 @@ public final class CommitDependencies {
     return commit.getDataset().equals(other.getDataset())
         && (commit.getTileId().equals(other.getTileId())
             || mayDuplicate(earlier.profile)
+            || declarations.contradicts(earlier.declarations)
             || other.getVariablesList().stream().anyMatch(this::hasOtherUnits)
             || other.getMetadata().getSourcesList().stream().anyMatch(this::hasOtherSource));
   }

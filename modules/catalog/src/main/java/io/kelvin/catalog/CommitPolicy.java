@@ -83,14 +83,16 @@ public final class CommitPolicy {
     if (replaced != null) {
       outcome.addEndedBlobIds(replaced.getBlobId());
     }
+    List<Tile> ended =
+        outcome.getEndedBlobIdsList().stream()
+            .map(blobId -> Objects.requireNonNull(tiles.findByBlobId(blobId)))
+            .toList();
     if (commit.hasPositionHash()) {
-      List<TileDetails> endedTiles =
-          outcome.getEndedBlobIdsList().stream()
-              .map(blobId -> Objects.requireNonNull(tiles.findByBlobId(blobId)).getDetails())
-              .toList();
+      List<TileDetails> endedTiles = ended.stream().map(Tile::getDetails).toList();
       dataset.summary().checkUnits(commit, endedTiles);
       dataset.summary().checkUnitlessLegacyTiles(commit, endedTiles);
     }
+    dataset.summary().checkDeclarations(commit, ended);
     return new NewTile(outcome.build(), overlaps);
   }
 

@@ -199,7 +199,10 @@ final class DatasetSummary {
     TileSchema stored = getSourceSchema(tile);
     TileSchema schema =
         new TileSchema(
-            stored.variableNames(), List.copyOf(uploadSources), stored.coordinateNames());
+            stored.variableNames(),
+            List.copyOf(uploadSources),
+            stored.coordinateNames(),
+            stored.declarations());
     int schemaId = internSchema(schema);
     sources.addTiles(internSchema(stored), stored, -1);
     legacySourceSchemaIds.addTile(tile.getVersion(), List.of(schemaId));
@@ -215,10 +218,20 @@ final class DatasetSummary {
         .sum();
   }
 
+  void checkDeclarations(CommitTile tile, List<Tile> endedTiles) {
+    sources.checkDeclarations(
+        Declarations.create(
+            tile.getMetadata().getDeclarationsList(), tile.getMetadata().getSourcesList()),
+        endedTiles.stream().map(this::getSourceSchemaId).toList());
+  }
+
   private TileSchema getSourceSchema(Tile liveTile) {
+    return schemas.get(getSourceSchemaId(liveTile));
+  }
+
+  private int getSourceSchemaId(Tile liveTile) {
     List<Integer> recordedIds = legacySourceSchemaIds.findIds(liveTile.getVersion());
-    return schemas.get(
-        recordedIds == null ? liveTile.getDetails().schemaId() : recordedIds.getFirst());
+    return recordedIds == null ? liveTile.getDetails().schemaId() : recordedIds.getFirst();
   }
 
   /**

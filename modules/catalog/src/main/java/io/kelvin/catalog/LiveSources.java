@@ -5,6 +5,7 @@ import io.kelvin.core.Json;
 import io.kelvin.core.Sources;
 import io.kelvin.protocol.proto.VariableSource;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,15 +21,23 @@ final class LiveSources {
   private final Map<String, Map<String, Long>> tileCountsByNameAndSource = new TreeMap<>();
   private final Map<String, String> namesBySource = new HashMap<>();
 
+  private final LiveDeclarations declarations = new LiveDeclarations();
+
   long getTileCount(int schemaId) {
     return tileCountsBySchemaId.getOrDefault(schemaId, 0L);
   }
 
   void addTiles(int schemaId, TileSchema schema, long change) {
-    if (schema.sources().isEmpty() || change == 0) {
+    if ((schema.sources().isEmpty() && schema.declarations().isEmpty()) || change == 0) {
       return;
     }
+    if (getTileCount(schemaId) == 0) {
+      declarations.addSchema(schemaId, schema);
+    }
     LiveValueClasses.addToCount(tileCountsBySchemaId, schemaId, change);
+    if (getTileCount(schemaId) == 0) {
+      declarations.removeSchema(schemaId, schema);
+    }
     for (VariableSource variable : schema.sources()) {
       Map<String, Long> counts =
           tileCountsByNameAndSource.computeIfAbsent(variable.getName(), _ -> new TreeMap<>());
@@ -89,6 +98,16 @@ final class LiveSources {
         }
       }
     }
+  }
+
+  /**
+   * Rejects {@code upload} if it contradicts the live tiles but one of each of {@code
+   * endedSchemaIds}.
+   */
+  void checkDeclarations(Declarations upload, List<Integer> endedSchemaIds) {
+    declarations.checkDeclarations(
+        upload,
+        schemaId -> getTileCount(schemaId) > Collections.frequency(endedSchemaIds, schemaId));
   }
 
   private Map<String, Long> getCounts(String name) {

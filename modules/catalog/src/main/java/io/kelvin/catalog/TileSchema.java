@@ -3,6 +3,7 @@ package io.kelvin.catalog;
 import io.kelvin.protocol.proto.CommitTile;
 import io.kelvin.protocol.proto.CoordinateHash;
 import io.kelvin.protocol.proto.StoredSchema;
+import io.kelvin.protocol.proto.VariableDeclaration;
 import io.kelvin.protocol.proto.VariableInfo;
 import io.kelvin.protocol.proto.VariableSource;
 import java.util.List;
@@ -14,26 +15,32 @@ import java.util.List;
  * @param coordinateNames in the order of {@link TileDetails#coordinateHashes}
  */
 record TileSchema(
-    List<String> variableNames, List<VariableSource> sources, List<String> coordinateNames) {
+    List<String> variableNames,
+    List<VariableSource> sources,
+    List<String> coordinateNames,
+    List<VariableDeclaration> declarations) {
 
   static TileSchema of(CommitTile commit) {
     return new TileSchema(
         commit.getVariablesList().stream().map(VariableInfo::getName).toList(),
         List.copyOf(commit.getMetadata().getSourcesList()),
-        commit.getMetadata().getCoordinatesList().stream().map(CoordinateHash::getName).toList());
+        commit.getMetadata().getCoordinatesList().stream().map(CoordinateHash::getName).toList(),
+        List.copyOf(commit.getMetadata().getDeclarationsList()));
   }
 
   static TileSchema load(StoredSchema stored) {
     return new TileSchema(
         List.copyOf(stored.getVariableNamesList()),
         List.copyOf(stored.getSourcesList()),
-        List.copyOf(stored.getCoordinateNamesList()));
+        List.copyOf(stored.getCoordinateNamesList()),
+        List.copyOf(stored.getDeclarationsList()));
   }
 
   StoredSchema.Builder save() {
     return StoredSchema.newBuilder()
         .addAllVariableNames(variableNames)
         .addAllSources(sources)
-        .addAllCoordinateNames(coordinateNames);
+        .addAllCoordinateNames(coordinateNames)
+        .addAllDeclarations(declarations);
   }
 }

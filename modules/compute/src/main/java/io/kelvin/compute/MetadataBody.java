@@ -93,6 +93,19 @@ final class MetadataBody implements PayloadSource {
                     .addCoordinatesBuilder()
                     .setName(name)
                     .setHash(parseHash(Json.asString(hash, name))));
+    if (json.containsKey("declarations")) {
+      new TreeMap<>(Json.getObject(json, "declarations"))
+          .forEach(
+              (name, values) ->
+                  new TreeMap<>(Json.asObject(values, name))
+                      .forEach(
+                          (key, value) ->
+                              metadata
+                                  .addDeclarationsBuilder()
+                                  .setName(name)
+                                  .setKey(key)
+                                  .setValue(Json.asString(value, key))));
+    }
     if (json.containsKey("sample")) {
       metadata.mergeFrom(parseSample(Json.getObject(json, "sample")));
     }

@@ -19,13 +19,16 @@ import org.jspecify.annotations.Nullable;
  *     position and time. That of a variable of the tile is ignored, and computed from its range
  * @param relabelledNames the variables whose units the user has set
  * @param sample null if too few readings have valid coordinates
+ * @param declarations by variable name and {@link DeclarationKeys key}, what identifies its
+ *     quantity. Those of a variable with components are under the name of one of them
  */
 public record TileMetadata(
     Map<String, String> sources,
     Set<String> auxiliaryNames,
     Map<String, Long> coordinateHashes,
     Set<String> relabelledNames,
-    @Nullable PositionSample sample) {
+    @Nullable PositionSample sample,
+    Map<String, Map<String, String>> declarations) {
 
   public static final TileMetadata EMPTY =
       new TileMetadata(Map.of(), Set.of(), Map.of(), Set.of(), null);
@@ -34,6 +37,20 @@ public record TileMetadata(
 
   /** The limit on the JSON member {@code source}, the path or URL of the file. */
   public static final int MAX_SOURCE_LENGTH = 4096;
+
+  public TileMetadata(
+      Map<String, String> sources,
+      Set<String> auxiliaryNames,
+      Map<String, Long> coordinateHashes,
+      Set<String> relabelledNames,
+      @Nullable PositionSample sample) {
+    this(sources, auxiliaryNames, coordinateHashes, relabelledNames, sample, Map.of());
+  }
+
+  public TileMetadata withDeclarations(Map<String, Map<String, String>> newDeclarations) {
+    return new TileMetadata(
+        sources, auxiliaryNames, coordinateHashes, relabelledNames, sample, newDeclarations);
+  }
 
   public Map<String, Object> toJson() {
     Map<String, String> hashes = new TreeMap<>();
@@ -48,6 +65,9 @@ public record TileMetadata(
             hashes,
             "relabelled_names",
             List.copyOf(new TreeSet<>(relabelledNames)));
+    if (!declarations.isEmpty()) {
+      json.put("declarations", new TreeMap<>(declarations));
+    }
     if (sample != null) {
       json.put("sample", formatSample(sample));
     }

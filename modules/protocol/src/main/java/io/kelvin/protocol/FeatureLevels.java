@@ -60,6 +60,9 @@ public final class FeatureLevels {
   /** Queries have language version 3. */
   public static final int LANGUAGE_VERSION_3 = 6;
 
+  /** The catalog has the declarations of tiles' variables, such as their standard names. */
+  public static final int VARIABLE_DECLARATIONS = 6;
+
   public static final int LATEST = 6;
 
   /** The levels of this build. */

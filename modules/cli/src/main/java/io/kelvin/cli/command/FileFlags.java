@@ -21,7 +21,9 @@ final class FileFlags {
   private static final Flag LON = new Flag("lon", "PATH", "The longitude variable");
   static final Flag TIME =
       new Flag(
-          "time", "PATH_OR_INSTANT", "The time: PATH[=UNITS], ROLE:PATH,..., @start or an instant");
+          "time",
+          "PATH_OR_INSTANT",
+          "The time: PATH[=UNITS], ROLE:PATH,..., @start, @nominal_start or an instant");
   private static final Flag VARIABLES =
       new Flag("variables", "PATH,...", "The variables to ingest (all that fit)");
   private static final Flag FILL =

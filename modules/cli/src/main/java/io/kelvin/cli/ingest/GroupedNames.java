@@ -1,6 +1,7 @@
 package io.kelvin.cli.ingest;
 
 import io.kelvin.client.KelvinClient;
+import io.kelvin.core.DeclarationKeys;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
@@ -77,7 +78,7 @@ public final class GroupedNames {
   TileContent assignNames(
       TileContent content, TileSource file, LayoutRequest request, Consumer<String> warnings) {
     if (storedSourcesSupplier == null) {
-      return content.replaceSources(Map.of());
+      return content.replaceSources(Map.of()).removeDeclarations((_, _) -> true);
     }
     Map<String, List<String>> stored = getStoredSources(content.metadata().sources());
     DatasetLabels labels = new DatasetLabels(stored, file.getLayout());
@@ -96,7 +97,14 @@ public final class GroupedNames {
             warnings.accept(
                 "variable %s is named %s, to agree with the dataset's other tiles; give --assume-same-groups if it is their %s"
                     .formatted(sources.get(name), newName, name)));
-    return content.replaceSources(sources).renameVariables(newNames);
+    return content
+        .replaceSources(sources)
+        .renameVariables(newNames)
+        .removeDeclarations(
+            (_, key) ->
+                file.getLayout().matchesByIndex()
+                    && (key.equals(DeclarationKeys.DESCRIPTION)
+                        || key.equals(DeclarationKeys.UNLABELLED_DIMENSIONS)));
   }
 
   /**

@@ -20,6 +20,7 @@ import io.kelvin.protocol.proto.PlaceTileResponse;
 import io.kelvin.protocol.proto.TileAcknowledgement;
 import io.kelvin.protocol.proto.TileRecord;
 import io.kelvin.protocol.proto.TileUpload;
+import io.kelvin.protocol.proto.UploadMetadata;
 import io.kelvin.transport.Failures;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -464,6 +465,13 @@ public final class TileIngest {
   }
 
   private CommitTile.Builder createCommit(TileUpload upload) {
+    UploadMetadata.Builder metadata = upload.getMetadata().toBuilder();
+    if (term.getCatalog().getFeatureLevel() < FeatureLevels.TILE_SOURCES) {
+      metadata.clearSource();
+    }
+    if (term.getCatalog().getFeatureLevel() < FeatureLevels.VARIABLE_DECLARATIONS) {
+      metadata.clearDeclarations();
+    }
     return CommitTile.newBuilder()
         .setDataset(upload.getDataset())
         .setTileId(upload.getTileId())
@@ -471,10 +479,7 @@ public final class TileIngest {
         .setReplace(upload.getReplace())
         .setKeepBoth(upload.getKeepBoth())
         .setComparesReplacedLevel(true)
-        .setMetadata(
-            term.getCatalog().getFeatureLevel() >= FeatureLevels.TILE_SOURCES
-                ? upload.getMetadata()
-                : upload.getMetadata().toBuilder().clearSource().build())
+        .setMetadata(metadata)
         .setMaxSupersededVersion(upload.getMaxSupersededVersion())
         .setBaseVersion(upload.getBaseVersion())
         .setRestoresCompactedTile(hasUnreachableSegment(upload))

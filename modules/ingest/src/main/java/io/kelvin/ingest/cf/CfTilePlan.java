@@ -280,7 +280,8 @@ public final class CfTilePlan implements TilePlan {
         auxiliaryNames,
         coordinateHasher.get(),
         Set.of(),
-        PositionSampler.createSample(data, lat.getGroupPath()));
+        PositionSampler.createSample(data, lat.getGroupPath()),
+        VariableDeclarations.findAll(selections, componentLabels));
   }
 
   @Override

@@ -65,10 +65,14 @@ final class StaleRanges {
         !removed.hasSeveralValues() && isCommonCode(column, removed.indices().nextSetBit(0));
     boolean isMonotonic = isMonotonic(removed.streamValid().toArray());
     long validCount = removed.streamValid().count();
-    boolean hasKeptValue = validCount > removed.indices().cardinality();
-    if ((isAxis && isMonotonic && !isSingleCode)
+    long keptCount = validCount - removed.indices().cardinality();
+    // An axis can start with 0 or -1 for a record that was never completed.
+    double firstRemoved = values[removed.indices().nextSetBit(0)];
+    boolean mayBeCode =
+        isSingleCode || (!removed.hasSeveralValues() && (firstRemoved == 0 || firstRemoved == -1));
+    if ((isAxis && isMonotonic && !mayBeCode)
         || ((isPosition || isMonotonic)
-            && (hasKeptValue || !isSingleCode)
+            && (keptCount > 1 || !isSingleCode)
             && removed.areCoordinates())) {
       return unbounded;
     } else if (!isPosition

@@ -8,6 +8,11 @@ import io.kelvin.ingest.source.Failures;
 import io.kelvin.ingest.source.Instants;
 import io.kelvin.ingest.source.SourceVariable;
 import io.kelvin.ingest.source.TextArray;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -17,9 +22,14 @@ import java.util.function.ToDoubleFunction;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Presents an array of ISO 8601 strings as a numeric time variable. */
-record TextTimes(TextArray text) implements ParsedText {
+/**
+ * Presents an array of ISO 8601 strings as a numeric time variable.
+ *
+ * @param zone the variable's own time zone, which applies to the strings without one; null for UTC
+ */
+record TextTimes(TextArray text, @Nullable String zone) implements ParsedText {
   private static final Set<String> DESCRIPTIVE_ATTRIBUTES =
       Set.of("standard_name", "long_name", "axis", "_CoordinateAxisType", "calendar");
 
@@ -45,7 +55,8 @@ record TextTimes(TextArray text) implements ParsedText {
                 PackedType.FLOAT64,
                 text.dimensions(),
                 new Attributes(attributes),
-                new TextTimes(text)));
+                new TextTimes(
+                    text, TimeDeclarations.findOtherZone(object.attributes()).orElse(null))));
       }
     }
     return variables;
@@ -135,7 +146,21 @@ record TextTimes(TextArray text) implements ParsedText {
 
   @Override
   public double parseValue(String value) {
-    return parseMillis(value);
+    double millis = parseMillis(value);
+    if (zone == null || Double.isNaN(millis) || Instants.endsWithZone(value)) {
+      return millis;
+    }
+    try {
+      return (double)
+          LocalDateTime.ofInstant(Instant.ofEpochMilli((long) millis), ZoneOffset.UTC)
+              .atZone(ZoneId.of(zone))
+              .toInstant()
+              .toEpochMilli();
+    } catch (DateTimeException _) {
+      throw Failures.createInvalid(
+          "the time '%.80s' has the time_zone '%.80s'; expected one such as UTC+10 or Australia/Sydney"
+              .formatted(value, zone));
+    }
   }
 
   /** Placeholders such as "", "N/A", "0000-00-00" and "-9999" are missing. */

@@ -3,12 +3,14 @@ package io.kelvin.ingest.cf;
 import io.kelvin.core.ShellWords;
 import io.kelvin.ingest.source.Attributes;
 import io.kelvin.ingest.source.Failures;
+import io.kelvin.ingest.source.Instants;
 import io.kelvin.ingest.source.NumericArray;
 import io.kelvin.ingest.source.SourceVariable;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.regex.Pattern;
 
 /** The calendar and the time zone that attributes other than {@code units} declare for a time. */
@@ -26,11 +28,6 @@ final class TimeDeclarations {
       Pattern.compile(
           "(?i)(etc/)?(utc?|gmt|z|zulu|(coordinated )?universal time( coordinated)?|greenwich( mean time)?|n/?a|none)?"
               + "[\\s(]*(utc|gmt)?\\s*([-+]?[0:.]+\\s*(h|hours?)?)?\\)?");
-
-  /** An epoch that ends with its zone. */
-  private static final Pattern ZONED_UNITS =
-      Pattern.compile(
-          "(?i).*(\\d\\s*\\(?(Z|UTC?|GMT)\\b.*|:\\d+(\\.\\d*)?(\\s*[-+]|\\s+)\\d\\d?(:?\\d\\d)?)");
 
   private TimeDeclarations() {}
 
@@ -84,20 +81,27 @@ final class TimeDeclarations {
    * for the zone of a site whose times are in UTC.
    */
   static void checkZone(SourceVariable time) {
-    for (String name : NumericAttribute.findNames(time.attributes(), ZONE_NAMES)) {
-      NumericArray numbers = time.attributes().getNumbers(name);
-      String zone =
-          numbers == null ? time.attributes().getText(name) : numbers.getNumber(0).toString();
-      if (!UTC.matcher(zone).matches() && !ZONED_UNITS.matcher(time.getUnits()).matches()) {
-        throw Failures.createInvalid(
-            "time variable %s has the %s '%.80s', but its units '%s' state no zone; give %s if its times are in UTC, or append the zone's offset to the epoch's time of day, as in '00:00:00 +10:00'"
-                .formatted(
-                    time,
-                    name,
-                    zone,
-                    time.getUnits(),
-                    ShellWords.join(List.of("--time", time + "=" + time.getUnits()))));
-      }
+    Optional<String> zone = findOtherZone(time.attributes());
+    if (zone.isPresent() && !Instants.endsWithZone(time.getUnits())) {
+      throw Failures.createInvalid(
+          "time variable %s has the time_zone '%.80s', but its units '%s' state no zone; give %s if its times are in UTC, or append the zone's offset to the epoch's time of day, as in '00:00:00 +10:00'"
+              .formatted(
+                  time,
+                  zone.get(),
+                  time.getUnits(),
+                  ShellWords.join(List.of("--time", time + "=" + time.getUnits()))));
     }
+  }
+
+  /** Returns the declared zone, unless it is UTC. */
+  static Optional<String> findOtherZone(Attributes attributes) {
+    return NumericAttribute.findNames(attributes, ZONE_NAMES).stream()
+        .map(
+            name -> {
+              NumericArray numbers = attributes.getNumbers(name);
+              return numbers == null ? attributes.getText(name) : numbers.getNumber(0).toString();
+            })
+        .filter(zone -> !UTC.matcher(zone).matches())
+        .findFirst();
   }
 }

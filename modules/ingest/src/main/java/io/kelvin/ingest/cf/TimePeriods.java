@@ -7,8 +7,8 @@ import io.kelvin.ingest.source.FileTime;
 import io.kelvin.ingest.source.SourceVariable;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalDouble;
-import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +20,7 @@ record TimePeriods(CfFile file, ReadingSpace space) {
 
   /** Returns the time that applies, or each interpretation of the declared {@code time}. */
   Choice<TimeExpression> checkDeclared(TimeExpression time) {
-    if (!time.operands().keySet().equals(Set.of(Role.TIME))) {
+    if (!time.hasRole(Role.TIME)) {
       return Choice.of(time);
     }
     return time.hasStart() ? checkCoverage(time) : checkForecastInterval(time);
@@ -29,7 +29,13 @@ record TimePeriods(CfFile file, ReadingSpace space) {
   private Choice<TimeExpression> checkCoverage(TimeExpression startExpression) {
     FileTime start = file.findStart().orElseThrow();
     Attributes attributes = file.findStartAttributes();
-    if (!start.precedesPeriod(attributes)) {
+    Optional<String> zone = TimeDeclarations.findOtherZone(attributes);
+    if (zone.isPresent() && start.lacksZone(attributes)) {
+      return new Choice<>(
+          List.of(startExpression),
+          "the time is ambiguous: the start %s states no zone, and the file has the time zone '%.80s'; if the start is in that zone, give --time with its instant"
+              .formatted(start, zone.get()));
+    } else if (!start.precedesPeriod(attributes)) {
       return Choice.of(startExpression);
     }
     TimeExpression nominal = TimeExpression.parse(TimeExpression.NOMINAL_START);

@@ -96,7 +96,8 @@ record AuxiliaryXml(
       items.put(new BandItem(index, "scale"), "1");
       items.put(new BandItem(index, "offset"), "0");
     }
-    for (String name : List.of("NoDataValue", "Scale", "Offset", "UnitType", "ColorInterp")) {
+    for (String name :
+        List.of("NoDataValue", "Scale", "Offset", "UnitType", "ColorInterp", "Description")) {
       String value = getChildText(band, name);
       if (!value.isEmpty()) {
         items.put(new BandItem(index, name.toLowerCase(Locale.ROOT)), value);

@@ -130,6 +130,10 @@ final class GdalMetadata {
     return !getNodata(band).isEmpty();
   }
 
+  String getDescription(int band) {
+    return getBandItem(band, "description", getItem(band, "DESCRIPTION"));
+  }
+
   String getColorInterpretation(int band) {
     return getBandItem(band, "colorinterp", "");
   }

@@ -440,13 +440,15 @@ public final class GeoTiffPlan implements TilePlan {
     hashes.putAll(metadata.hashBandCoordinates(selectedBands));
     BandSources bandSources = new BandSources(metadata, raster.bandCount);
     Map<String, String> sources = new HashMap<>();
+    Map<String, Map<String, String>> declarations = new HashMap<>();
     for (Band band : bands) {
+      declarations.put(band.name, BandDeclarations.findDeclarations(metadata, band.index, ""));
       bandSources
           .findSource(band.index, band.name)
           .ifPresent(source -> sources.put(band.name, source));
     }
     return new TileMetadata(
-        sources, Set.of(), hashes, Set.of(), PositionSampler.createSample(data, "/"));
+        sources, Set.of(), hashes, Set.of(), PositionSampler.createSample(data, "/"), declarations);
   }
 
   private List<PackedColumn> readBands(List<Band> selectedBands) {

@@ -120,6 +120,14 @@ public record FileTime(Instant instant, String origin, boolean isStartAttribute)
             .anyMatch(end -> end.isAfter(midnight.plus(HALF_DAY)));
   }
 
+  /** Returns whether this start is from attributes that have a time of day without a zone. */
+  public boolean lacksZone(Attributes attributes) {
+    return isStartAttribute
+        && !instant.equals(instant.truncatedTo(ChronoUnit.DAYS))
+        && !Instants.endsWithZone(
+            collectTexts(attributes).getOrDefault(listAttributeNames().getLast(), ""));
+  }
+
   private List<String> listAttributeNames() {
     return List.of(origin.replaceFirst("^attribute ", "").split(" and ", -1));
   }

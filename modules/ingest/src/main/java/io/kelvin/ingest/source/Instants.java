@@ -29,6 +29,9 @@ public final class Instants {
           Pattern.COMMENTS | Pattern.CASE_INSENSITIVE);
 
   private static final Pattern FULL_YEAR = Pattern.compile("\\s*[+-]?\\d{4}");
+  private static final Pattern ZONE_SUFFIX =
+      Pattern.compile(
+          "(?i)\\d\\s*\\(?(Z|UTC?|GMT)\\b|(:\\d+|T\\d{4,6})(\\.\\d*)?(\\s*[-+]|\\s+)\\d\\d?(:?\\d\\d)?\\s*$");
   private static final int LAST_JULIAN_DATE = 1582_10_04;
   private static final int GREGORIAN_REFORM_DATE = 1582_10_15;
 
@@ -76,6 +79,11 @@ public final class Instants {
     } catch (DateTimeException _) {
       return Optional.empty();
     }
+  }
+
+  /** Returns whether {@code text} ends with a time and its zone. */
+  public static boolean endsWithZone(String text) {
+    return ZONE_SUFFIX.matcher(text).find();
   }
 
   /** Returns {@code instant} in Unix milliseconds, rounded half-even. */

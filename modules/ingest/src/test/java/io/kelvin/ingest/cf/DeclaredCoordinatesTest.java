@@ -153,6 +153,28 @@ class DeclaredCoordinatesTest {
   }
 
   @Test
+  void appliesZoneOfTextsAndChecksThatOfStart() {
+    MemoryFile texts =
+        new MemoryFile()
+            .add("/lat", "n=2")
+            .add("/lon", "n=2")
+            .addText("/time", "n=2", "2020-01-01 10:00:00", "2020-01-01T10:00:00Z")
+            .set("time_zone", "UTC+10");
+    assertEquals(
+        List.of("2020-01-01T00:00:00Z", "2020-01-01T10:00:00Z"), formatTimes(texts.read()));
+    assertRefused(
+        addGrid(new MemoryFile().set("start_time", "2020-01-01 10:00").set("time_zone", "AEST"))
+            ::read,
+        "AEST",
+        "--time @start");
+    assertEquals(
+        "2020-01-01T10:00:00Z",
+        readTime(
+            addGrid(
+                new MemoryFile().set("start_time", "2020-01-01T10:00Z").set("time_zone", "AEST"))));
+  }
+
+  @Test
   void readsCompositeInItsPeriod() {
     MemoryFile file =
         addGrid(

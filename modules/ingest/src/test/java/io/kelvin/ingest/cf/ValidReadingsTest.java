@@ -16,6 +16,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.kelvin.format.PackedType;
 import io.kelvin.format.TileData;
+import io.kelvin.ingest.Readings;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -158,6 +159,12 @@ class ValidReadingsTest {
     assertArrayEquals(
         new double[] {NaN, 1, 2}, readHours(createSeries(-999, 1, 2).set("valid_min", FLOAT64, 0)));
 
+    assertArrayEquals(
+        new double[] {NaN, 500, 501},
+        readHours(createSeries(0, 500, 501).set("valid_min", FLOAT64, 1)));
+    assertArrayEquals(
+        new double[] {NaN, 1}, readHours(createSeries(-999, 1).set("valid_min", FLOAT64, 0)));
+
     MemoryFile unsorted = createSeries(48, 72, 24).set("valid_range", FLOAT64, 48, 48);
     assertRefused(unsorted::read, "--valid-range /time=none", "--valid-range /time=48.0:48.0");
     assertArrayEquals(
@@ -238,6 +245,21 @@ class ValidReadingsTest {
     assertRefused(file::read, "every measurement would be skipped", "/spectrum");
     assertEquals(List.of(), getVariableNames(file.read("--variables", "/lat")));
     assertEquals(List.of(), getVariableNames(MemoryFile.createPoints(2).read()));
+  }
+
+  @Test
+  void refusesFileWithoutValidCoordinate() {
+    assertRefused(
+        () -> Readings.readFixture("classic_1.nc", "--scale", "lat=1:1000"),
+        "no reading has a valid position",
+        "latitude");
+    assertRefused(
+        () -> Readings.readFixture("classic_1.nc", "--scale", "lon=1:5000"),
+        "no reading has a valid position",
+        "longitude");
+    assertRefused(
+        () -> Readings.readFixture("classic_1.nc", "--scale", "time=1:1e18"),
+        "no reading has a valid time");
   }
 
   @Test
