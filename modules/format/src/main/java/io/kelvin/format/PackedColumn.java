@@ -17,6 +17,9 @@ public record PackedColumn(
   /** The marker of a missing time in {@link #ofTime}. */
   public static final long MISSING_TIME = Long.MIN_VALUE;
 
+  /** Keeps the buffers of one batch in the first-level cache. */
+  private static final int BATCH_LENGTH = 1024;
+
   public PackedColumn {
     if (values.getClass() != type.getArrayClass()) {
       throw new KelvinException(
@@ -44,8 +47,15 @@ public record PackedColumn(
 
   /** Returns every element of {@code values} decoded, in array order, with NaN where missing. */
   public double[] decodeValues() {
-    double[] decoded = new double[Array.getLength(values)];
+    return decodeValues(0, 1, Array.getLength(values));
+  }
+
+  /** Decodes {@code count} elements, from the index {@code first} on and {@code stride} apart. */
+  public double[] decodeValues(int first, int stride, int count) {
+    double[] decoded = new double[count];
     findBatch(
+        new Strides(first, 0, 0, stride),
+        count,
         (batch, start, length, _) -> {
           System.arraycopy(batch, 0, decoded, start, length);
           return false;
@@ -59,6 +69,31 @@ public record PackedColumn(
         (batch, _, length, _) -> {
           for (int index = 0; index < length; index++) {
             if (condition.test(batch[index])) {
+              return true;
+            }
+          }
+          return false;
+        });
+  }
+
+  /** Returns whether a decoded value of at most {@code maxMagnitude} is outside a closed range. */
+  public boolean hasValueOutside(double min, double max, double maxMagnitude) {
+    Packing.ValidRange range = packing.packedRange();
+    if (range.min() != null
+        && range.max() != null
+        && type != PackedType.UINT64
+        && !packing.isFloat32Arithmetic()) {
+      double first = range.min().doubleValue() * packing.scale() + packing.offset();
+      double last = range.max().doubleValue() * packing.scale() + packing.offset();
+      if (Math.min(first, last) >= min && Math.max(first, last) <= max) {
+        return false;
+      }
+    }
+    return findBatch(
+        (batch, _, length, _) -> {
+          for (int index = 0; index < length; index++) {
+            double value = batch[index];
+            if ((value < min || value > max) && Math.abs(value) <= maxMagnitude) {
               return true;
             }
           }
@@ -81,10 +116,12 @@ public record PackedColumn(
 
   /** Decodes the elements in batches, until one meets {@code condition}. */
   private boolean findBatch(BatchCondition condition) {
-    int elementCount = Array.getLength(values);
-    PackedColumn elements =
-        new PackedColumn(name, units, type, values, Strides.PER_COLUMN, packing);
-    int stepLength = Math.min(elementCount, TileIndex.MAX_CHUNK_READINGS);
+    return findBatch(Strides.PER_COLUMN, Array.getLength(values), condition);
+  }
+
+  private boolean findBatch(Strides selection, int elementCount, BatchCondition condition) {
+    PackedColumn elements = new PackedColumn(name, units, type, values, selection, packing);
+    int stepLength = Math.min(elementCount, BATCH_LENGTH);
     ColumnLoader loader = new ColumnLoader(stepLength);
     ColumnChunk buffer = new ColumnChunk(stepLength);
     MissingValueFilter filter = MissingValueFilter.forVariable(this);

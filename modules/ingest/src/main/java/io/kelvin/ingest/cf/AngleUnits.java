@@ -56,10 +56,8 @@ final class AngleUnits {
    * Throws if {@code degrees}, the latitudes of {@code lat} after a conversion, were no radians.
    */
   static void checkRadians(SourceVariable lat, PackedColumn degrees) {
-    if (degrees.hasValue(
-        value ->
-            Math.abs(LatitudeAxis.clampToPole(value)) > 90
-                && Math.abs(value) <= Math.toDegrees(90))) {
+    double limit = 90 + LatitudeAxis.POLE_TOLERANCE_DEGREES;
+    if (degrees.hasValueOutside(-limit, limit, Math.toDegrees(90))) {
       throw Failures.createInvalid(
           "coordinate %s has units '%s', but values beyond a pole; if they are degrees, give --scale PATH=1 for it and for the longitude"
               .formatted(lat, lat.getUnits()));

@@ -32,7 +32,7 @@ final class PositionLimits {
             : Math.max(scaling.getTolerance(90), scaling.getTolerance(-90));
     DoublePredicate needsClamping =
         value -> Math.abs(value) > 90 && Math.abs(value) <= 90 + tolerance;
-    if (!lat.hasValue(needsClamping)) {
+    if (!lat.hasValueOutside(-90, 90, 90 + tolerance)) {
       return lat;
     }
     double[] values = lat.decodeValues();
@@ -45,7 +45,7 @@ final class PositionLimits {
 
   /** Shifts the longitudes beyond the limits by multiples of 360 degrees, but not fill codes. */
   static PackedColumn wrapLongitudes(PackedColumn lon, ReadingSpace space) {
-    if (!lon.hasValue(PositionLimits::needsWrapping)) {
+    if (!lon.hasValueOutside(-180, 360, MAX_LONGITUDE)) {
       return lon;
     }
     double[] values = lon.decodeValues();

@@ -193,7 +193,7 @@ public final class RepeatedMeridians {
             .map(row -> column.strides().getElementIndex(row / rowCount, row % rowCount, index)));
   }
 
-  static double[] decodeElements(PackedColumn column, IntStream elementIndices) {
+  private static double[] decodeElements(PackedColumn column, IntStream elementIndices) {
     int[] indices = elementIndices.toArray();
     Object values = NumericArray.allocate(column.type(), indices.length).values();
     for (int index = 0; index < indices.length; index++) {

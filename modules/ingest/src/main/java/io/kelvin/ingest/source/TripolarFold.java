@@ -3,6 +3,7 @@ package io.kelvin.ingest.source;
 import io.kelvin.core.FootprintColumns;
 import io.kelvin.format.PackedColumn;
 import io.kelvin.format.Shape;
+import io.kelvin.format.Strides;
 import io.kelvin.format.TileData;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -179,9 +180,8 @@ public final class TripolarFold {
   }
 
   private double[] decodeRow(PackedColumn variable, int layer, int depth) {
-    return RepeatedMeridians.decodeElements(
-        variable,
-        IntStream.range(0, columnCount)
-            .map(column -> variable.strides().getElementIndex(layer, getRow(depth), column)));
+    Strides strides = variable.strides();
+    return variable.decodeValues(
+        strides.getElementIndex(layer, getRow(depth), 0), strides.column(), columnCount);
   }
 }
