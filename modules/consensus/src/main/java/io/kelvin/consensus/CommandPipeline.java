@@ -27,6 +27,7 @@ final class CommandPipeline<C extends MessageLite, R> {
   private record Submission<R>(ByteString command, CompletableFuture<R> result) {}
 
   private final ReplicatedState<C, R> state;
+  private final DigestHistory digests;
   private final EventLoop loop;
 
   /** Appends an entry; the future completes on any thread, after the entry has been applied. */
@@ -37,15 +38,19 @@ final class CommandPipeline<C extends MessageLite, R> {
   private long queuedBytes;
   private long lastSequence;
   private boolean isFlushScheduled;
+  private boolean publishesDigests;
+  private long publishedDigest;
 
   /** The term in which this member leads, or 0. */
   private long term;
 
   CommandPipeline(
       ReplicatedState<C, R> state,
+      DigestHistory digests,
       EventLoop loop,
       Function<CommandBatch, CompletableFuture<Void>> appender) {
     this.state = state;
+    this.digests = digests;
     this.loop = loop;
     this.appender = appender;
   }
@@ -60,6 +65,22 @@ final class CommandPipeline<C extends MessageLite, R> {
 
   void beginTerm(long newTerm) {
     term = newTerm;
+    publishesDigests = false;
+    publishedDigest = 0;
+  }
+
+  void publishDigests() {
+    publishesDigests = true;
+  }
+
+  /** Appends an empty entry if no other has the present digest, and none is about to. */
+  void appendPendingDigest() {
+    if (publishesDigests
+        && term != 0
+        && batchesInFlight.isEmpty()
+        && state.getDigest() != publishedDigest) {
+      appendBatch(createBatch(), List.of());
+    }
   }
 
   /** Commits empty entries, one after another, until there are {@code count} or the term ends. */
@@ -70,10 +91,16 @@ final class CommandPipeline<C extends MessageLite, R> {
   }
 
   private CommandBatch.Builder createBatch() {
-    return CommandBatch.newBuilder()
-        .setFormatVersion(FORMAT_VERSION)
-        .setTerm(term)
-        .setSequence(++lastSequence);
+    CommandBatch.Builder batch =
+        CommandBatch.newBuilder()
+            .setFormatVersion(FORMAT_VERSION)
+            .setTerm(term)
+            .setSequence(++lastSequence);
+    if (publishesDigests) {
+      digests.findLatest().ifPresent(batch::setDigest);
+      publishedDigest = batch.getDigest().getValue();
+    }
+    return batch;
   }
 
   /** Ends the term, and returns the action that fails its outstanding commands. */
@@ -123,7 +150,6 @@ final class CommandPipeline<C extends MessageLite, R> {
     isFlushScheduled = false;
     while (!queue.isEmpty() && batchesInFlight.size() < MAX_IN_FLIGHT_BATCH_COUNT) {
       CommandBatch.Builder batch = createBatch();
-      long sequence = batch.getSequence();
       List<Submission<R>> submissions = new ArrayList<>();
       int batchBytes = 0;
       do {
@@ -133,16 +159,21 @@ final class CommandPipeline<C extends MessageLite, R> {
         batchBytes += submission.command().size();
       } while (!queue.isEmpty() && batchBytes + queue.element().command().size() < MAX_BATCH_BYTES);
       queuedBytes -= batchBytes;
-      batchesInFlight.put(sequence, submissions);
-      appender
-          .apply(batch.build())
-          .whenComplete(
-              (_, failure) -> {
-                if (failure != null) {
-                  loop.execute(() -> failSubmissions(removeBatch(sequence), failure));
-                }
-              });
+      appendBatch(batch, submissions);
     }
+  }
+
+  private void appendBatch(CommandBatch.Builder batch, List<Submission<R>> submissions) {
+    long sequence = batch.getSequence();
+    batchesInFlight.put(sequence, submissions);
+    appender
+        .apply(batch.build())
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                loop.execute(() -> failSubmissions(removeBatch(sequence), failure));
+              }
+            });
   }
 
   /**

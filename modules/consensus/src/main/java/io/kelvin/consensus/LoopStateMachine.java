@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.Message;
@@ -43,6 +44,9 @@ final class LoopStateMachine<C extends MessageLite, R> extends BaseStateMachine 
    */
   private static final int SNAPSHOT_LENGTH_DIVISOR = 16;
 
+  private static final long FETCH_RETRY_MILLIS = 100;
+  private static final int FETCH_COUNT_PER_WARNING = 100;
+
   /** What the state machine needs from its owner. Both can be called on any thread. */
   interface Callbacks {
     void onLeadershipChanged();
@@ -53,6 +57,8 @@ final class LoopStateMachine<C extends MessageLite, R> extends BaseStateMachine 
 
   private final ReplicatedState<C, R> state;
   private final CommandPipeline<C, R> pipeline;
+  private final DigestHistory digests;
+  private final StateFetcher fetcher;
   private final EventLoop loop;
   private final SnapshotStore store;
   private final ConfigurationCopy configurationCopy;
@@ -74,14 +80,21 @@ final class LoopStateMachine<C extends MessageLite, R> extends BaseStateMachine 
   /** Confined to the updater thread. */
   private long bytesSinceSnapshot;
 
+  /** The latest snapshot leads to a state that has diverged. Confined to the updater thread. */
+  private boolean isSnapshotObsolete;
+
   LoopStateMachine(
       ReplicatedState<C, R> state,
       CommandPipeline<C, R> pipeline,
+      DigestHistory digests,
+      StateFetcher fetcher,
       EventLoop loop,
       RaftOptions options,
       Callbacks callbacks) {
     this.state = state;
     this.pipeline = pipeline;
+    this.digests = digests;
+    this.fetcher = fetcher;
     this.loop = loop;
     this.callbacks = callbacks;
     store = new SnapshotStore(options.directory());
@@ -164,18 +177,31 @@ final class LoopStateMachine<C extends MessageLite, R> extends BaseStateMachine 
   @Override
   public void reinitialize() throws IOException {
     store.refreshLatest();
-    runOnLoop(state::discardState);
+    runOnLoop(this::discardState);
     loadLatestSnapshot();
   }
 
   private void loadLatestSnapshot() throws IOException {
     SingleFileSnapshotInfo snapshot = store.getLatestSnapshot();
     if (snapshot != null) {
-      runOnLoop(store.readSnapshot(snapshot, state));
+      replaceState(store.readSnapshot(snapshot, state), snapshot.getIndex());
       setLastAppliedTermIndex(snapshot.getTermIndex());
       bytesSinceSnapshot = 0;
     }
     lifeCycleState = LifeCycle.State.RUNNING;
+  }
+
+  private void discardState() {
+    state.discardState();
+    digests.discardDigests();
+  }
+
+  private void replaceState(Runnable replacement, long index) throws IOException {
+    runOnLoop(
+        () -> {
+          replacement.run();
+          digests.resetState(index, state.getDigest());
+        });
   }
 
   @Override
@@ -189,11 +215,7 @@ final class LoopStateMachine<C extends MessageLite, R> extends BaseStateMachine 
         throw new IOException("its format version is " + batch.getFormatVersion());
       }
       if (batch.getTerm() == entry.getTerm()) {
-        List<C> commands = new ArrayList<>();
-        for (ByteString command : batch.getCommandsList()) {
-          commands.add(state.getCommandParser().parseFrom(command));
-        }
-        runOnLoop(() -> pipeline.applyBatch(batch, commands));
+        applyBatch(batch, entry.getIndex());
       }
       updateLastAppliedTermIndex(position);
       bytesSinceSnapshot += entry.getSerializedSize();
@@ -202,6 +224,62 @@ final class LoopStateMachine<C extends MessageLite, R> extends BaseStateMachine 
       throw new UncheckedIOException("cannot apply log entry " + position, e);
     }
     return CompletableFuture.completedFuture(Message.EMPTY);
+  }
+
+  private void applyBatch(CommandBatch batch, long index) throws IOException {
+    if (batch.hasDigest()) {
+      digests.compareDigest(batch.getDigest());
+    }
+    if (digests.hasDiverged() && !isStopping) {
+      recoverState(index);
+    }
+    // A state from another member can be ahead of this one's log.
+    if (index <= digests.getStateIndex()) {
+      return;
+    }
+    List<C> commands = new ArrayList<>();
+    for (ByteString command : batch.getCommandsList()) {
+      commands.add(state.getCommandParser().parseFrom(command));
+    }
+    runOnLoop(
+        () -> {
+          pipeline.applyBatch(batch, commands);
+          digests.addDigest(index, state.getDigest());
+        });
+  }
+
+  /**
+   * Replaces the state with one that includes the entry {@code index}, and applies nothing until
+   * then. The log is intact, so the member still stores entries and votes.
+   */
+  private void recoverState(long index) throws IOException {
+    LOGGER.error(
+        "the catalog of coordinator {} differs from the leader's before log entry {}. It neither"
+            + " serves nor leads until it has copied that of another coordinator",
+        options.selfId(),
+        index);
+    runOnLoop(this::discardState);
+    for (int fetchCount = 1; !isStopping; fetchCount++) {
+      StateFetcher.FetchedState fetched;
+      try {
+        fetched = fetcher.fetchState(index);
+      } catch (IOException e) {
+        if (fetchCount % FETCH_COUNT_PER_WARNING == 0) {
+          LOGGER.warn(
+              "{}. If none can, stop all, run 'kelvin cluster fetch-backup', and restore that file",
+              e.getMessage());
+        }
+        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(FETCH_RETRY_MILLIS));
+        continue;
+      }
+      replaceState(fetched.replaceState(), fetched.index());
+      isSnapshotObsolete = true;
+      LOGGER.info(
+          "the catalog has been copied from {}, at log entry {}",
+          fetched.memberId(),
+          fetched.index());
+      return;
+    }
   }
 
   /** Runs {@code action} on the loop and waits for it. If it fails, so does the loop. */
@@ -237,7 +315,9 @@ final class LoopStateMachine<C extends MessageLite, R> extends BaseStateMachine 
     long threshold =
         Math.max(snapshotThresholdBytes, store.getLatestLength() / SNAPSHOT_LENGTH_DIVISOR);
     Thread writer = snapshotWriter;
-    if (bytesSinceSnapshot < threshold || (writer != null && writer.isAlive())) {
+    if ((bytesSinceSnapshot < threshold && !isSnapshotObsolete)
+        || position.getIndex() < digests.getStateIndex()
+        || (writer != null && writer.isAlive())) {
       return;
     }
     bytesSinceSnapshot = 0;
@@ -245,6 +325,7 @@ final class LoopStateMachine<C extends MessageLite, R> extends BaseStateMachine 
       callbacks.requestSnapshot();
       return;
     }
+    isSnapshotObsolete = false;
     runOnLoop(() -> startWriter(state.captureSnapshot(), position));
   }
 

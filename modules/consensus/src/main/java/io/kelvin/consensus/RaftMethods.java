@@ -5,6 +5,8 @@ import com.google.protobuf.Empty;
 import com.google.protobuf.Int64Value;
 import com.google.protobuf.StringValue;
 import io.kelvin.consensus.proto.MemberStatus;
+import io.kelvin.consensus.proto.ReadStateRequest;
+import io.kelvin.consensus.proto.ReadStateResponse;
 import io.kelvin.transport.Method;
 
 /** Methods between members. A BytesValue holds the Ratis message of the same name. */
@@ -22,6 +24,10 @@ final class RaftMethods {
 
   static final Method<Empty, Empty> PROBE =
       new Method<>(905, "probe_member", Empty.parser(), Empty.parser());
+
+  static final Method<ReadStateRequest, ReadStateResponse> READ_STATE =
+      new Method<>(906, "read_state", ReadStateRequest.parser(), ReadStateResponse.parser())
+          .asBulk();
 
   private RaftMethods() {}
 

@@ -38,6 +38,8 @@ public final class RatisLog<C extends MessageLite, R>
     implements ReplicatedLog<C, R>, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(RatisLog.class);
   private static final long LEADERSHIP_POLL_MILLIS = 50;
+  private static final long DIGEST_INTERVAL_MILLIS = 500;
+  private static final long TERM_CHECK_INTERVAL_MILLIS = 500;
   private static final long FLUSH_TIMEOUT_MILLIS = 2_000;
 
   /** Long enough for the next leader to resign too, so that the third member is elected. */
@@ -54,6 +56,8 @@ public final class RatisLog<C extends MessageLite, R>
   private final ReadBarriers barriers;
   private final MembershipCheck membershipCheck;
   private final LoopStateMachine<C, R> stateMachine;
+  private final DigestHistory digests = new DigestHistory();
+  private final StateSender stateSender;
   private final FlushMonitor flushMonitor = new FlushMonitor();
   private final Thread starter =
       Thread.ofPlatform().name("raft-start").daemon().unstarted(this::startServer);
@@ -79,8 +83,12 @@ public final class RatisLog<C extends MessageLite, R>
     gate = new RestartGate(options);
     permit = new MissingMembersPermit(options);
     recovery = new RestartRecovery(options, gate, permit, transport, loop, this::getStatus);
-    pipeline = new CommandPipeline<>(state, loop, batch -> getServer().appendBatch(batch));
-    stateMachine = new LoopStateMachine<>(state, pipeline, loop, options, new StateCallbacks());
+    pipeline = new CommandPipeline<>(state, digests, loop, batch -> getServer().appendBatch(batch));
+    stateSender = new StateSender(state, digests, loop, transport);
+    StateFetcher fetcher = new StateFetcher(options.selfId(), state, transport, this::getMembers);
+    stateMachine =
+        new LoopStateMachine<>(
+            state, pipeline, digests, fetcher, loop, options, new StateCallbacks());
     replicationMonitor =
         new ReplicationMonitor(
             options.electionTimeoutMillis(),
@@ -91,7 +99,13 @@ public final class RatisLog<C extends MessageLite, R>
             stateMachine.getStateMachineStorage(), damage -> stopMember("read", damage));
     rpc =
         new TransportRpc(
-            options, transport, gate, stateMachine.data(), damageDetector, replicationMonitor);
+            options,
+            transport,
+            gate,
+            stateMachine.data(),
+            damageDetector,
+            replicationMonitor,
+            digests);
     membershipCheck = new MembershipCheck(options, transport);
     barriers =
         new ReadBarriers(
@@ -148,6 +162,8 @@ public final class RatisLog<C extends MessageLite, R>
       server = new RatisServer(options, getInitialMembers(), stateMachine, rpc);
       loop.execute(recovery::pollPeers);
       loop.execute(this::pollServer);
+      loop.execute(this::appendPendingDigest);
+      loop.execute(this::checkTermStored);
     } catch (IOException | RuntimeException e) {
       stopMember("open", e);
     }
@@ -210,6 +226,31 @@ public final class RatisLog<C extends MessageLite, R>
     loop.schedule(LEADERSHIP_POLL_MILLIS, this::pollServer);
   }
 
+  /** Lets the members compare the last commands of an idle group before one of them leads. */
+  private void appendPendingDigest() {
+    if (!isClosed) {
+      pipeline.appendPendingDigest();
+      loop.schedule(DIGEST_INTERVAL_MILLIS, this::appendPendingDigest);
+    }
+  }
+
+  private void checkTermStored() {
+    Thread.startVirtualThread(
+        () -> {
+          try {
+            getServer().checkTermStored();
+            loop.execute(
+                () -> {
+                  if (!isClosed) {
+                    loop.schedule(TERM_CHECK_INTERVAL_MILLIS, this::checkTermStored);
+                  }
+                });
+          } catch (IOException e) {
+            stateMachine.notifyLogFailed(e, null);
+          }
+        });
+  }
+
   private void refreshLeadership() {
     long term =
         rpc.areCallsSuspended() ? 0 : findServer().map(RatisServer::getLeaderTerm).orElse(0L);
@@ -245,6 +286,11 @@ public final class RatisLog<C extends MessageLite, R>
   }
 
   @Override
+  public void publishDigests() {
+    pipeline.publishDigests();
+  }
+
+  @Override
   public void resignLeadership(String reason) {
     if (getServer().getInfo().isLeader() && !rpc.areCallsSuspended()) {
       LOGGER.warn("this coordinator resigns the leadership, because {}", reason);
@@ -261,6 +307,7 @@ public final class RatisLog<C extends MessageLite, R>
   @Override
   public boolean isReady() {
     return getStatus().isPresent()
+        && !digests.hasDiverged()
         && gate.isStateCurrent(stateMachine.getLastAppliedTermIndex())
         && (getServer().getLeaderTerm() != 0 || replicationMonitor.isCurrent())
         && getMembers().stream().anyMatch(member -> member.id().equals(options.selfId()));
@@ -363,6 +410,7 @@ public final class RatisLog<C extends MessageLite, R>
         getServer().close();
       }
       rpc.close();
+      stateSender.close();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     } catch (InterruptedException e) {

@@ -111,6 +111,27 @@ final class RatisServer implements AutoCloseable {
     return snapshot == null ? TermIndex.INITIAL_VALUE : snapshot.getTermIndex();
   }
 
+  /**
+   * Fails if the member's term is not the stored one. Ratis goes on after a failed write of it, as
+   * a candidate that never stands again or as a follower of a term that a restart forgets. Blocks
+   * while a write runs, since Ratis changes and stores the term under the division's monitor.
+   */
+  void checkTermStored() throws IOException {
+    if (isTermStored()) {
+      return;
+    }
+    synchronized (division) {
+      if (!isTermStored()) {
+        throw new IOException("the term " + getInfo().getCurrentTerm() + " is not in raft-meta");
+      }
+    }
+  }
+
+  private boolean isTermStored() throws IOException {
+    return getInfo().getCurrentTerm()
+        <= division.getRaftStorage().getMetadataFile().getMetadata().getTerm();
+  }
+
   /** Returns the index of the last entry that this member has fsynced. */
   long getFlushIndex() {
     return division.getRaftLog().getFlushIndex();

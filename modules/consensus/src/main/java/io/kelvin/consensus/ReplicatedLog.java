@@ -37,6 +37,12 @@ public interface ReplicatedLog<C, R> {
    */
   CompletableFuture<Void> awaitReadBarrier();
 
+  /**
+   * Logs the state's digest from now until the term ends. A member whose digest differs then takes
+   * this one's state, so the leader calls this only once it has reason to trust its own.
+   */
+  default void publishDigests() {}
+
   /** Ends this member's leadership, and keeps it from standing for a few seconds. */
   void resignLeadership(String reason);
 

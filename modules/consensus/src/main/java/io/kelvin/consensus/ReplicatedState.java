@@ -25,6 +25,14 @@ public interface ReplicatedState<C, R> {
    */
   R apply(C command);
 
+  /**
+   * Returns a hash of the state, in constant time, or 0 if members do not compare it. A snapshot
+   * must preserve it, and every later release must compute the same value from the same log.
+   */
+  default long getDigest() {
+    return 0;
+  }
+
   /** Captures the state, without copying its bulk. */
   Snapshot captureSnapshot();
 

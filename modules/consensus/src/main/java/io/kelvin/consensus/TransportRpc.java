@@ -64,6 +64,7 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
   private final LogDirectorySync directorySync;
   private final DamageDetector damageDetector;
   private final ReplicationMonitor replicationMonitor;
+  private final DigestHistory digests;
   private final long timeoutMillis;
   private final Map<String, String> learnedAddresses = new ConcurrentHashMap<>();
   private final Map<RaftPeerId, LogAppender> appenders = new ConcurrentHashMap<>();
@@ -78,7 +79,9 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
       RestartGate gate,
       LogDirectorySync directorySync,
       DamageDetector damageDetector,
-      ReplicationMonitor replicationMonitor) {
+      ReplicationMonitor replicationMonitor,
+      DigestHistory digests) {
+    this.digests = digests;
     this.options = options;
     this.transport = transport;
     this.gate = gate;
@@ -109,8 +112,9 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
     suspensionEndNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(durationMillis);
   }
 
+  /** A member whose state has diverged stays suspended until it has another's. */
   boolean areCallsSuspended() {
-    return System.nanoTime() - suspensionEndNanos < 0;
+    return digests.hasDiverged() || System.nanoTime() - suspensionEndNanos < 0;
   }
 
   private void registerHandler(Method<BytesValue, BytesValue> method, BlockingHandler handler) {

@@ -38,6 +38,16 @@ final class ListState implements ReplicatedState<StringValue, Integer> {
     return values.size() - 1;
   }
 
+  /** Makes this state differ from what its commands give. */
+  void corruptValues() {
+    values.add("corrupt");
+  }
+
+  @Override
+  public long getDigest() {
+    return values.hashCode();
+  }
+
   @Override
   public Snapshot captureSnapshot() {
     List<String> captured = getValues();

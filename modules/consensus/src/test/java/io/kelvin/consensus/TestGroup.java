@@ -59,6 +59,7 @@ final class TestGroup implements AutoCloseable {
   private int warmUpEntryCount;
   private boolean hasIdentities;
   private volatile boolean areVotesDropped;
+  private volatile boolean areStateTransfersDropped;
   private int electionTimeoutMillis = ELECTION_TIMEOUT_MILLIS;
 
   /** A member's port, which outlives its restarts so that no other test can take it. */
@@ -79,6 +80,10 @@ final class TestGroup implements AutoCloseable {
       boolean isVoteRequest = method.equals(RaftMethods.REQUEST_VOTE);
       if (isVoteRequest) {
         voteRequestCount.incrementAndGet();
+      }
+      if (areStateTransfersDropped && method.equals(RaftMethods.READ_STATE)) {
+        return CompletableFuture.failedFuture(
+            new KelvinException(ErrorCode.UNAVAILABLE, "dropped"));
       }
       if ((isVoteRequest && (areVotesDropped || isCandidacyBlocked))
           || isolatedAddresses.contains(address)
@@ -290,6 +295,10 @@ final class TestGroup implements AutoCloseable {
   /** Makes the vote requests of all members time out. */
   void setVotesDropped(boolean areDropped) {
     areVotesDropped = areDropped;
+  }
+
+  void setStateTransfersDropped(boolean areDropped) {
+    areStateTransfersDropped = areDropped;
   }
 
   /** Makes one member's vote requests time out, so that it never leads. */
