@@ -68,7 +68,7 @@ record AdoptionCommands(
       movesByVersion.put(tile.getVersion(), new TileMove(tile, segmentIds, fileNodeNumbers));
     }
 
-    long version = history.incrementVersion(timeMillis);
+    long version = swaps.incrementVersion(timeMillis);
     dataset.files().replaceAllLayouts(version);
     Map<Long, Map<Long, Long>> endVersionsBySegment = new TreeMap<>();
     for (AdoptSegments.Segment added : command.getNewSegmentsList()) {

@@ -6,6 +6,7 @@ import io.kelvin.catalog.Dataset.NumberedBlock;
 import io.kelvin.consensus.ReplicatedState;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Json;
+import io.kelvin.core.KelvinException;
 import io.kelvin.core.TileFilter;
 import io.kelvin.protocol.FeatureLevels;
 import io.kelvin.protocol.proto.AcceptQuery;
@@ -38,6 +39,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import java.util.function.ObjIntConsumer;
@@ -72,10 +74,66 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
 
   @Override
   public CommandResult apply(Command command) {
-    long time = command.getTimeMillis();
     if (command.hasRunningTimeMillis()) {
       tables.history.advanceRunningTime(command.getRunningTimeMillis());
     }
+    try {
+      CommandResult result = command.hasRequest() ? applyRequest(command) : applyKind(command);
+      updateDigest(digest -> digest.addResult(result));
+      return result;
+    } catch (KelvinException rejection) {
+      updateDigest(digest -> digest.addRejection(rejection));
+      throw rejection;
+    }
+  }
+
+  @Override
+  public long getDigest() {
+    return tables.digest.getValue();
+  }
+
+  private void updateDigest(Consumer<StateDigest> addOutcome) {
+    if (getFeatureLevel() >= FeatureLevels.STATE_DIGESTS) {
+      if (getDigest() == 0) {
+        tables.digest.addState(tables);
+      }
+      addOutcome.accept(tables.digest);
+      tables.digest.addVersions(tables.history);
+    }
+  }
+
+  private CommandResult applyRequest(Command command) {
+    tables.replies.checkNotApplied(command.getRequest().getRequestHash());
+    CommandResult result = applyKind(command);
+    tables.replies.recordReply(
+        command.getRequest().toBuilder().setAppliedVersion(getVersion()).build());
+    tables.changes.addChange(getLatestBranchId());
+    return result;
+  }
+
+  /**
+   * Up to release 0.6.0, a bounded Expire purged different tiles on different members. A leader
+   * that has logged a tile for the name of a deleted dataset had purged that dataset.
+   */
+  private void finishPurgeOfDataset(String name) {
+    if (getFeatureLevel() < FeatureLevels.STATE_DIGESTS
+        && lookUpDataset(name)
+            .map(Dataset::summary)
+            .filter(summary -> summary.getDeletedVersion() != 0 && summary.getTileCount() == 0)
+            .isPresent()) {
+      while (tables.tiles.findPurgeable(getOldestReadableVersion()) != null) {
+        tables.tileCommands.purgeTiles(
+            getOldestReadableVersion(), Integer.MAX_VALUE, CommandResult.newBuilder());
+      }
+    }
+  }
+
+  private long getOldestReadableVersion() {
+    return Math.min(getOldestVersion(), tables.queries.getOldestPinnedVersion());
+  }
+
+  private CommandResult applyKind(Command command) {
+    long time = command.getTimeMillis();
     long runningTime = getRunningTimeMillis();
     long retentionTime = command.hasRunningTimeMillis() ? runningTime : time;
     TileCommands tiles = tables.tileCommands;
@@ -90,7 +148,10 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
             tables.blobIds.reserveRangeByTime(command.getReserveBlobIds().getMinBlobId(), time));
         reportGeneration();
       }
-      case ADD_TILE -> result.setTile(tiles.addTile(command.getAddTile(), retentionTime));
+      case ADD_TILE -> {
+        finishPurgeOfDataset(command.getAddTile().getTile().getDataset());
+        result.setTile(tiles.addTile(command.getAddTile(), retentionTime));
+      }
       case COMMIT_TILE ->
           result.setTile(
               tables.releasedCommands.commitTile(command.getCommitTile(), retentionTime));
@@ -153,7 +214,8 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
           nodes.raiseFeatureLevel(command.getRaiseFeatureLevel().getLevel());
       case SWAP_FILES ->
           result.setLayoutVersion(
-              tables.swapCommands.swapFiles(command.getSwapFiles(), retentionTime));
+              tables.swapCommands.swapFiles(
+                  command.getSwapFiles(), getOldestReadableVersion(), retentionTime));
       case RELEASE_FILES -> tables.swapCommands.releaseFiles(command.getReleaseFiles(), result);
       case ADOPT_SEGMENTS ->
           tables.adoptionCommands.adoptSegments(command.getAdoptSegments(), retentionTime);
@@ -203,10 +265,7 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
             expire, query -> timeMillis - getEndMillis.applyAsLong(query)));
     tables.history.expireVersions(timeMillis - expire.getSnapshotRetentionMillis());
     result.setHasMore(tables.bulkDeletion.endExpiredTiles());
-    tables.tileCommands.purgeTiles(
-        Math.min(getOldestVersion(), tables.queries.getOldestPinnedVersion()),
-        expire.getExactPurgeCount(),
-        result);
+    tables.tileCommands.purgeTiles(getOldestReadableVersion(), expire.getExactPurgeCount(), result);
   }
 
   @Override
@@ -264,6 +323,8 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
         .setGenerationId(getGenerationId())
         .setVersion(getVersion())
         .setBranchId(tables.history.getBranchId(getVersion()))
+        .setChangeCount(tables.changes.getChangeCount())
+        .setChangeBranchId(tables.changes.getBranchId(tables.changes.getChangeCount()))
         .build();
   }
 
@@ -284,7 +345,8 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
   public boolean lacksPosition(CatalogPosition position) {
     return position.getGenerationId() == getGenerationId()
         && (position.getVersion() > getVersion()
-            || position.getBranchId() != tables.history.getBranchId(position.getVersion()));
+            || position.getBranchId() != tables.history.getBranchId(position.getVersion())
+            || tables.changes.lacksChanges(position));
   }
 
   @Override

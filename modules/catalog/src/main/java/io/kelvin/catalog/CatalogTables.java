@@ -19,6 +19,8 @@ import java.util.List;
 final class CatalogTables {
   final TileTable tiles = new TileTable();
   final VersionHistory history = new VersionHistory();
+  final ChangeHistory changes = new ChangeHistory();
+  final StateDigest digest = new StateDigest();
   final BlobIds blobIds = new BlobIds();
   final NodeRegistry nodes = new NodeRegistry();
   final QueryTable queries = new QueryTable();
@@ -43,10 +45,12 @@ final class CatalogTables {
             .addAllUsers(users.getUsers())
             .addAllLayouts(layouts.getLayouts())
             .setRetention(retention)
+            .setStateDigest(digest.getValue())
             .addAllReplies(replies.getReplies())
             .setQueryCount(queryRecords.size())
             .setDatasetCount(tiles.getDatasets().size());
     history.save(stored);
+    changes.save(stored);
     blobIds.save(stored);
     nodes.save(stored);
     tiles.getReplicaSets().save(stored);
@@ -79,6 +83,8 @@ final class CatalogTables {
     tables.nodes.load(stored);
     tables.retention = stored.getRetention();
     tables.history.load(stored);
+    tables.changes.load(stored);
+    tables.digest.setValue(stored.getStateDigest());
     tables.blobIds.load(stored);
     tables.tiles.getReplicaSets().load(stored);
     stored.getRepliesList().forEach(tables.replies::recordReply);

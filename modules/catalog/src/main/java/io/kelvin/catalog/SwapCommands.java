@@ -26,19 +26,23 @@ record SwapCommands(TileTable tiles, VersionHistory history, NodeRegistry nodes,
 
   private record Inputs(List<Tile> tiles, List<Segment> segments) {}
 
-  /** Returns the dataset's layout version afterwards. */
-  long swapFiles(SwapFiles command, long timeMillis) {
+  /**
+   * Returns the dataset's layout version afterwards.
+   *
+   * @param oldestReadableVersion the lowest version that is retained or pinned
+   */
+  long swapFiles(SwapFiles command, long oldestReadableVersion, long timeMillis) {
     Dataset dataset = getDataset(command.getDataset());
     if (isRepeated(command, dataset)) {
       return dataset.files().getVersion();
     }
     validateOutputs(command);
     Inputs inputs = findInputs(command, dataset);
-    checkReadingCounts(command, dataset, inputs);
+    checkReadingCounts(command, dataset, inputs, oldestReadableVersion);
     List<int[]> replicaSets =
         command.getOutputsList().stream().map(output -> validateCopies(command, output)).toList();
 
-    long version = history.incrementVersion(timeMillis);
+    long version = incrementVersion(timeMillis);
     dataset.files().setVersion(version);
     SegmentTable segments = tiles.getSegments();
     inputs.tiles().forEach(tile -> tiles.retireFile(tile, version));
@@ -62,6 +66,13 @@ record SwapCommands(TileTable tiles, VersionHistory history, NodeRegistry nodes,
       }
     }
     return version;
+  }
+
+  /** Returns the version of a command that changes files, and no tile. */
+  long incrementVersion(long timeMillis) {
+    return nodes.getFeatureLevel() >= FeatureLevels.LAYOUT_ONLY_VERSIONS
+        ? history.incrementLayoutVersion()
+        : history.incrementVersion(timeMillis);
   }
 
   /** Returns the dataset of a command that adds segments, or rejects the command. */
@@ -201,8 +212,11 @@ record SwapCommands(TileTable tiles, VersionHistory history, NodeRegistry nodes,
 
   /**
    * An input that another swap has retired and released is unknown, so its readings are a surplus.
+   * The outputs may lack a tile that awaits its purge: a leader of release 0.6.0 can have purged
+   * it.
    */
-  private static void checkReadingCounts(SwapFiles command, Dataset dataset, Inputs inputs) {
+  private static void checkReadingCounts(
+      SwapFiles command, Dataset dataset, Inputs inputs, long oldestReadableVersion) {
     Map<Long, Long> surplusByMember = new TreeMap<>();
     command
         .getOutputsList()
@@ -225,7 +239,8 @@ record SwapCommands(TileTable tiles, VersionHistory history, NodeRegistry nodes,
     surplusByMember.forEach(
         (version, surplus) -> {
           Tile tile = surplus == 0 ? null : dataset.findTile(version);
-          if (tile != null) {
+          if (tile != null
+              && (surplus > 0 || tile.isLive() || tile.getEndVersion() > oldestReadableVersion)) {
             throw Rejections.create(
                 ErrorCode.CONFLICT,
                 "the outputs differ from the current inputs by %+d readings of %s at version %d",

@@ -44,8 +44,12 @@ final class TileTable {
   private final SampleIndex sampleIndex = new SampleIndex(this::getTile);
   private final ReplicaSets replicaSets = new ReplicaSets();
   private final SegmentTable segments = new SegmentTable(replicaSets);
+
+  /** The order is total, since a reload builds another heap and must purge the same tiles. */
   private final Queue<EndedTile> endedTiles =
-      new PriorityQueue<>(Comparator.comparingLong(EndedTile::endVersion));
+      new PriorityQueue<>(
+          Comparator.comparingLong(EndedTile::endVersion).thenComparingLong(EndedTile::blobId));
+
   private long repackCount;
   private long lostEndedTileCount;
 
@@ -233,9 +237,8 @@ final class TileTable {
         .summary()
         .removeTile(tile.getDetails(), tile.getVersion(), endVersion, oldestVersion);
     endedTiles.add(new EndedTile(endVersion, tile.getBlobId()));
-    if (tile.isCompacted()) {
-      segments.setEndVersion(tile, endVersion);
-    }
+    // A tile that has moved back to its own file can still count in retired segments.
+    segments.setEndVersion(tile, endVersion);
   }
 
   void retireFile(Tile tile, long layoutVersion) {
@@ -336,8 +339,7 @@ final class TileTable {
   List<Segment> purge(Tile tile) {
     endedTiles.remove();
     updateCounts(tile, -1);
-    List<Segment> removedSegments =
-        tile.isCompacted() ? segments.setEndVersion(tile, Segment.PURGED) : List.of();
+    List<Segment> removedSegments = segments.setEndVersion(tile, Segment.PURGED);
     tile.getFiles().removeRetiredTile(tile.getBlobId());
     blobIndex.remove(Hashes.hashBlobId(tile.getBlobId()), tile.getHandle());
     tileIdIndex.remove(tile.getTileIdHash(), tile.getHandle());

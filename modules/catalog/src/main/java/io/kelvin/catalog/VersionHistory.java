@@ -117,6 +117,12 @@ final class VersionHistory {
     return version;
   }
 
+  /** Returns the version of a change that every snapshot reads alike, and that supersedes none. */
+  long incrementLayoutVersion() {
+    version = getNextVersion();
+    return version;
+  }
+
   /** Stops retaining the versions that were superseded at or before {@code timeMillis}. */
   void expireVersions(long timeMillis) {
     while (!commits.isEmpty() && commits.getFirst().timeMillis() <= timeMillis) {
@@ -125,12 +131,15 @@ final class VersionHistory {
   }
 
   void recordPurge(int tileIdHash, long endVersion, int exactPurgeCount) {
-    exactEndVersions.putLast(tileIdHash, endVersion);
+    // The tiles of a deleted dataset end at a version below those that were purged before them.
+    exactEndVersions.putLast(
+        tileIdHash, Math.max(endVersion, exactEndVersions.getOrDefault(tileIdHash, 0L)));
     while (exactEndVersions.size() > exactPurgeCount) {
       Map.Entry<Integer, Long> oldest = exactEndVersions.pollFirstEntry();
-      purgedEndVersions[oldest.getKey() & (PURGE_BUCKET_COUNT - 1)] = oldest.getValue();
+      int bucket = oldest.getKey() & (PURGE_BUCKET_COUNT - 1);
+      purgedEndVersions[bucket] = Math.max(purgedEndVersions[bucket], oldest.getValue());
     }
-    maxPurgedEndVersion = endVersion;
+    maxPurgedEndVersion = Math.max(maxPurgedEndVersion, endVersion);
   }
 
   /** Returns an upper bound on the end version of any purged tile with this hash. */

@@ -18,6 +18,15 @@ class PurgeConflictTest {
   private final TestCatalog catalog = new TestCatalog(2);
 
   @Test
+  void purgeOfADeletedDatasetDoesNotLowerTheEndVersionOfABucket() {
+    VersionHistory history = new VersionHistory();
+    history.recordPurge(1, 9, 0);
+    history.recordPurge(1, 5, 0);
+    assertEquals(9, history.getPurgedEndVersion(1));
+    assertEquals(9, history.getOldestCompleteVersion());
+  }
+
+  @Test
   void purgesOfOtherTilesAreNoConflict() throws IOException {
     List<CommitTile.Builder> commits = createCommits("new-");
     purgeTiles(TILE_COUNT);

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.protobuf.ByteString;
 import io.kelvin.core.ErrorCode;
+import io.kelvin.protocol.FeatureLevels;
 import io.kelvin.protocol.proto.AdoptSegments;
 import io.kelvin.protocol.proto.AdvanceWatermark;
 import io.kelvin.protocol.proto.BaseRef;
@@ -46,6 +47,24 @@ class SwapCommandsTest {
 
   private final List<Long> segmentIds =
       swap.getOutputsList().stream().map(output -> output.getContent().getBlobId()).toList();
+
+  @Test
+  void swapStartsTheRetentionOfNoSnapshot() {
+    TestCatalog latest = TestCatalog.createAtLevel(FeatureLevels.LAYOUT_ONLY_VERSIONS, 3);
+    TileRecord tile = latest.replaceTile("tile", "00");
+    latest.swapFiles(
+        latest
+            .createSwap(List.of(tile.getBlobId()))
+            .addOutputs(latest.createOutput(Map.of(tile.getVersion(), tile.getReadingCount()))));
+    latest.timeMillis += 60_000;
+    latest.expire(1_000);
+    assertEquals(tile.getVersion(), latest.state.getOldestVersion());
+
+    long laterVersion = latest.replaceTile("other", "00").getVersion();
+    latest.timeMillis += 60_000;
+    latest.expire(1_000);
+    assertEquals(laterVersion, latest.state.getOldestVersion());
+  }
 
   @Test
   void swapNeedsTheFeatureLevel() {

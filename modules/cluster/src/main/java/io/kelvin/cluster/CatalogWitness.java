@@ -1,6 +1,7 @@
 package io.kelvin.cluster;
 
 import io.kelvin.protocol.BlobMethods;
+import io.kelvin.protocol.CatalogPositions;
 import io.kelvin.protocol.proto.CatalogPosition;
 import io.kelvin.protocol.proto.HeartbeatResponse;
 import io.kelvin.transport.ChecksummedLine;
@@ -9,12 +10,13 @@ import io.kelvin.transport.Transport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,13 +24,14 @@ import org.slf4j.LoggerFactory;
 /**
  * The latest position of the catalog that a storage node has been sent, by which a leader detects a
  * rollback of the coordinators' disks. The file {@code catalog-position} has one line: {@code
- * kelvin-position 1 GENERATION_ID VERSION BRANCH_ID CRC32C}. Confined to the event loop.
+ * kelvin-position 1 GENERATION_ID VERSION BRANCH_ID CRC32C}. Format 2, for a position with
+ * administrative changes, adds {@code CHANGE_COUNT CHANGE_BRANCH_ID}. Confined to the event loop.
  */
 public final class CatalogWitness {
   private static final Logger LOG = LoggerFactory.getLogger(CatalogWitness.class);
   private static final String FILE_NAME = "catalog-position";
-  private static final String PREFIX = "kelvin-position 1";
-  private static final Pattern LINE = Pattern.compile(PREFIX + " ([0-9a-f]{16})".repeat(3));
+  private static final Pattern LINE =
+      Pattern.compile("kelvin-position (?:1(?: [0-9a-f]{16}){3}|2(?: [0-9a-f]{16}){5})");
 
   /** No acknowledgement waits for the position in a heartbeat's response. */
   private static final long BACKGROUND_SAVE_INTERVAL_MILLIS = 5_000;
@@ -63,7 +66,7 @@ public final class CatalogWitness {
   public void applyResponse(HeartbeatResponse response) {
     CatalogPosition received = response.getCatalogPosition();
     boolean isNewGeneration = received.getGenerationId() != position.getGenerationId();
-    if (isNewGeneration || isAfter(received, position)) {
+    if (isNewGeneration || CatalogPositions.isAfter(received, position)) {
       position = received;
     }
     if (!position.equals(savedPosition)
@@ -79,7 +82,7 @@ public final class CatalogWitness {
         || received.getGenerationId() != position.getGenerationId()) {
       return CompletableFuture.completedFuture(position);
     }
-    if (isAfter(received, position)) {
+    if (CatalogPositions.isAfter(received, position)) {
       position = received;
     }
     if (isSaved(received)) {
@@ -97,8 +100,7 @@ public final class CatalogWitness {
   }
 
   private boolean isSaved(CatalogPosition received) {
-    return received.getGenerationId() == savedPosition.getGenerationId()
-        && !isAfter(received, savedPosition);
+    return CatalogPositions.includes(savedPosition, received);
   }
 
   /** A node with a full or read-only disk must still serve its tiles, so a failure is not fatal. */
@@ -120,20 +122,20 @@ public final class CatalogWitness {
     return save;
   }
 
-  private static boolean isAfter(CatalogPosition first, CatalogPosition second) {
-    return first.getVersion() > second.getVersion();
-  }
-
   private void writePosition(CatalogPosition written) {
     if (file == null) {
       return;
     }
+    String text =
+        "%016x %016x %016x"
+            .formatted(written.getGenerationId(), written.getVersion(), written.getBranchId());
     try {
-      ChecksummedLine.writeLine(
+      ChecksummedLine.writeLineOnFullDisk(
           file,
-          "%s %016x %016x %016x"
-              .formatted(
-                  PREFIX, written.getGenerationId(), written.getVersion(), written.getBranchId()));
+          written.getChangeCount() == 0
+              ? "kelvin-position 1 " + text
+              : "kelvin-position 2 %s %016x %016x"
+                  .formatted(text, written.getChangeCount(), written.getChangeBranchId()));
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
@@ -147,14 +149,22 @@ public final class CatalogWitness {
       if (text.isEmpty()) {
         return CatalogPosition.getDefaultInstance();
       }
-      Matcher line = LINE.matcher(text.get());
-      if (!line.matches()) {
+      if (!LINE.matcher(text.get()).matches()) {
         throw new IOException("its format is unknown");
       }
+      long[] fields =
+          Arrays.copyOf(
+              Stream.of(text.get().split(" "))
+                  .skip(2)
+                  .mapToLong(HexFormat::fromHexDigitsToLong)
+                  .toArray(),
+              5);
       return CatalogPosition.newBuilder()
-          .setGenerationId(HexFormat.fromHexDigitsToLong(line.group(1)))
-          .setVersion(HexFormat.fromHexDigitsToLong(line.group(2)))
-          .setBranchId(HexFormat.fromHexDigitsToLong(line.group(3)))
+          .setGenerationId(fields[0])
+          .setVersion(fields[1])
+          .setBranchId(fields[2])
+          .setChangeCount(fields[3])
+          .setChangeBranchId(fields[4])
           .build();
     } catch (IOException failure) {
       LOG.warn("ignoring {}: {}", file, failure.toString());

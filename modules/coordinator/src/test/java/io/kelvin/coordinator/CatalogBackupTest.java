@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.kelvin.catalog.CatalogState;
+import io.kelvin.catalog.CommandFrames;
 import io.kelvin.cluster.BackupFiles;
 import io.kelvin.cluster.BackupService;
 import io.kelvin.coordinator.backup.BackupOptions;
@@ -21,14 +22,19 @@ import io.kelvin.core.KelvinException;
 import io.kelvin.fakes.FakeNetwork;
 import io.kelvin.protocol.BackupFileName;
 import io.kelvin.protocol.BackupMethods;
+import io.kelvin.protocol.FeatureLevels;
 import io.kelvin.protocol.proto.Command;
+import io.kelvin.protocol.proto.CommandRecord;
 import io.kelvin.protocol.proto.LayoutRecord;
+import io.kelvin.protocol.proto.RemoveUser;
+import io.kelvin.protocol.proto.RequestReply;
 import io.kelvin.protocol.proto.TileAcknowledgement;
 import io.kelvin.protocol.proto.WriteBackupRequest;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -38,6 +44,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The automatic backups, on the real files of fake storage nodes. */
@@ -222,6 +229,131 @@ class CatalogBackupTest {
     RebuiltCatalog rebuilt = rebuildWithout(List.of(cluster.storageNodes.getFirst()));
     assertTrue(rebuilt.catalog().getCommandCount() < cluster.catalog.getCommandCount());
     assertTrue(rebuilt.findIncompleteness().orElseThrow().contains("[storage-0]"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 2", "3, 3", "3, 2"})
+  void changeThatTooFewStorageNodesRecordIsNotAcknowledged(int storageCount, int stoppedCount)
+      throws IOException {
+    startClusterAtLatestLevel(storageCount);
+    cluster.storageNodes.subList(0, stoppedCount).forEach(FakeNode::kill);
+    cluster.loop.runFor(20_000);
+
+    cluster.awaitFailure(ErrorCode.UNAVAILABLE, revokeUser());
+
+    cluster.storageNodes.subList(0, stoppedCount).forEach(this::startNode);
+    cluster.loop.runFor(2_000);
+    cluster.await(cluster.getLeader().recordVersion(List.of()));
+    assertEquals(1, rebuildWithout(List.of()).catalog().getPosition().getChangeCount());
+  }
+
+  @Test
+  void backupThatLacksAnAcknowledgedRevocationIsIncomplete() throws IOException {
+    startClusterAtLatestLevel(3);
+    cluster.network.requestDelayMillis = call -> isWrite(call) ? -1 : 1;
+
+    cluster.await(revokeUser());
+
+    for (FakeNode lost : cluster.storageNodes) {
+      String reason = rebuildWithout(List.of(lost)).findIncompleteness().orElseThrow();
+      assertTrue(reason.contains("lack 1 later changes of users"), reason);
+    }
+  }
+
+  @Test
+  void rollbackThatLosesOnlyARevocationHaltsTheLeader() throws IOException {
+    startClusterAtLatestLevel(3);
+    byte[] copy = encode(cluster.catalog);
+    cluster.await(revokeUser());
+    cluster.raft.deposeLeader();
+    cluster.loop.runFor(1_000);
+    cluster.catalog.readSnapshot(new ByteArrayInputStream(copy)).run();
+    restartCoordinators(BUFFER_BYTES);
+    cluster.loop.runFor(5_000);
+
+    String reason =
+        cluster.awaitFailure(
+            ErrorCode.CORRUPT_DATA,
+            cluster.getLeader().rollbackCheck().awaitClearance(ErrorCode.CORRUPT_DATA));
+
+    assertTrue(reason.contains("administrative change 1"), reason);
+    assertEquals(1, rebuildWithout(List.of()).catalog().getPosition().getChangeCount());
+  }
+
+  @Test
+  void leaderWhoseCatalogHasDivergedYieldsToOneThatHasEveryVersion() throws IOException {
+    startClusterAtLatestLevel(3);
+    byte[] copy = encode(cluster.catalog);
+    long version = cluster.ingestTiles(1).getFirst().getVersion();
+    cluster.loop.runFor(1_000);
+    CatalogState diverged = (CatalogState) cluster.coordinators.get(1).getEnvironment().catalog();
+    diverged.readSnapshot(new ByteArrayInputStream(copy)).run();
+
+    cluster.electLeader(1);
+    cluster.loop.runFor(3_000);
+
+    assertEquals(version + 1, cluster.ingestTiles(1).getFirst().getVersion());
+  }
+
+  @Test
+  void replyAboutAQueryWaitsForItsBackupUnlessThatIsSlow() throws IOException {
+    startCluster(3, 1, BUFFER_BYTES);
+    cluster.ingestTiles(1);
+    long queryId = TestQuery.submit(cluster, "ada").id;
+    cluster.await(cluster.getLeader().awaitQueryBackup());
+    assertTrue(rebuildWithout(List.of()).catalog().findQuery(queryId).isPresent());
+
+    cluster.network.requestDelayMillis = call -> isWrite(call) ? -1 : 1;
+    TestQuery.submit(cluster, "ada");
+    long startMillis = cluster.loop.getMillis();
+    cluster.await(cluster.getLeader().awaitQueryBackup());
+    assertTrue(cluster.loop.getMillis() - startMillis <= 510);
+  }
+
+  @Test
+  void commandThatGivesAnotherVersionEndsAnIncompleteBackup() throws IOException {
+    startCluster(2, 1, BUFFER_BYTES);
+    cluster.ingestTiles(2);
+    cluster.loop.runFor(1_500);
+    long branchId = cluster.catalog.getLatestBranchId();
+    CommandRecord record =
+        CommandRecord.newBuilder()
+            .setCommandCount(rebuildWithout(List.of()).catalog().getCommandCount() + 1)
+            .setPreviousBranchId(branchId)
+            .setBranchId(branchId)
+            .setVersion(3)
+            .build();
+    Files.write(
+        listFiles(cluster.storageNodes.getFirst(), false).getLast(),
+        CommandFrames.encodeRecord(record).toByteArray(),
+        StandardOpenOption.APPEND);
+
+    RebuiltCatalog rebuilt = rebuildWithout(List.of());
+
+    assertEquals(2, rebuilt.catalog().getVersion());
+    assertTrue(rebuilt.findIncompleteness().orElseThrow().contains("gives version 2; expected 3"));
+  }
+
+  private void startClusterAtLatestLevel(int storageCount) {
+    startCluster(
+        new TestCluster(
+            storageCount, 1, 2, 1, TestCluster.REPAIR_GRACE_MILLIS, FeatureLevels.LATEST),
+        BUFFER_BYTES);
+    cluster.ingestTiles(1);
+  }
+
+  /** Returns the acknowledgement of a change that takes no version. */
+  private CompletableFuture<Void> revokeUser() {
+    cluster.await(
+        cluster
+            .getLeader()
+            .term()
+            .submit(
+                Command.newBuilder()
+                    .setRequest(
+                        RequestReply.newBuilder().setRequestHash(CatalogState.hashToken("request")))
+                    .setRemoveUser(RemoveUser.newBuilder().setName("ada"))));
+    return cluster.getLeader().recordVersion(List.of());
   }
 
   @Test

@@ -29,6 +29,24 @@ class CatalogWitnessTest {
   @TempDir Path directory;
 
   @Test
+  void administrativeChangeIsSavedWhenNoNewFileCanBeWritten() throws IOException {
+    CatalogWitness witness = startWitness("node:1");
+    witness.applyResponse(createResponse(7, 1));
+    runWrite();
+    Files.createDirectory(directory.resolve("catalog-position.tmp"));
+    CatalogPosition position =
+        createPosition(7, 1).toBuilder().setChangeCount(2).setChangeBranchId(-4).build();
+
+    CompletableFuture<CatalogPosition> call =
+        leader.call("node:1", BlobMethods.RECORD_POSITION, position, 1_000);
+    loop.runFor(10);
+    runWrite();
+
+    assertEquals(position, call.resultNow());
+    assertEquals(position, startWitness("node:2").getPosition());
+  }
+
+  @Test
   void callsReturnOnceTheirPositionIsSavedAndShareWrites() {
     CatalogWitness witness = startWitness("node:1");
     witness.applyResponse(createResponse(7, 1));

@@ -8,6 +8,7 @@ import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.BlobHeader;
 import io.kelvin.protocol.BlobMessages;
 import io.kelvin.protocol.BlobMethods;
+import io.kelvin.protocol.CatalogPositions;
 import io.kelvin.protocol.DriverMethods;
 import io.kelvin.protocol.FeatureLevels;
 import io.kelvin.protocol.LeaderMethods;
@@ -290,7 +291,7 @@ final class FakeNode {
   private CatalogPosition recordPosition(CatalogPosition received) {
     if (received.getGenerationId() == lineage.getGenerationId()
         && (received.getGenerationId() != position.getGenerationId()
-            || received.getVersion() > position.getVersion())) {
+            || CatalogPositions.isAfter(received, position))) {
       position = received;
     }
     return position;

@@ -38,6 +38,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -48,6 +49,8 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.yaml.snakeyaml.Yaml;
 
 class HttpApiTest {
@@ -272,6 +275,81 @@ class HttpApiTest {
     assertEquals(
         List.of(Map.of("name", "pixel", "user", "admin", "layout", Map.of("lat", "new"))),
         getJson(200, "GET", path, "").get("layouts"));
+  }
+
+  /** The leader is deposed directly after each effect, and so before it records a reply. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          DELETE | /v1/datasets/swath | | POST | /v1/datasets/swath/undelete |
+          PUT | /v1/users/ada | {"role": "admin"} | DELETE | /v1/users/ada |
+          DELETE | /v1/users/bob | | PUT | /v1/users/bob | {"role": "query"}
+          PUT | /v1/users/bob/limits | {"max_queries": 1} | PUT | /v1/users/bob/limits | {"max_queries": 2}
+          PUT | /v1/cluster/nodes/storage-0/drain | | DELETE | /v1/cluster/nodes/storage-0/drain |
+          PUT | /v1/cluster/nodes/storage-0/maintenance?seconds=60 | | DELETE | /v1/cluster/nodes/storage-0/maintenance |
+          PUT | /v1/cluster/retention | {"snapshot_retention_seconds": 60} | PUT | /v1/cluster/retention | {"snapshot_retention_seconds": 900}
+          PUT | /v1/datasets/swath/layouts/new | {} | DELETE | /v1/datasets/swath/layouts/new |
+          DELETE | /v1/datasets/swath/layouts/old | | PUT | /v1/datasets/swath/layouts/old | {}
+          """)
+  void repeatOfARequestWithoutARecordedReplyUndoesNoLaterOne(
+      String method, String uri, String body, String laterMethod, String laterUri, String laterBody)
+      throws IOException {
+    replaceClusterWithLatestLevel();
+    addQueryUser("bob");
+    getJson(200, "PUT", "/v1/datasets/swath/layouts/old", "{}");
+    List<Command> effects = new ArrayList<>();
+    cluster.raft.addCommitListener(
+        (command, _) -> {
+          if (command.hasRequest() && effects.add(command) && effects.size() == 1) {
+            cluster.raft.deposeLeader(1);
+          }
+        });
+    headers.put("Idempotency-Key", "early");
+    getJson(503, method, uri, Objects.toString(body, ""));
+    cluster.electLeader(2);
+    cluster.loop.runFor(1_000);
+    headers.put("Idempotency-Key", "late");
+    getJson(200, laterMethod, laterUri, Objects.toString(laterBody, ""));
+    List<Object> state = describeAdministeredState();
+
+    headers.put("Idempotency-Key", "early");
+    Map<String, Object> reply = getJson(200, method, uri, Objects.toString(body, ""));
+
+    assertEquals(state, describeAdministeredState());
+    assertEquals(2, effects.size());
+    assertEquals(reply, getJson(200, method, uri, Objects.toString(body, "")));
+    if (effects.getFirst().hasPutUser()) {
+      assertEquals(
+          effects.getFirst().getPutUser().getUser().getTokenHash(),
+          CatalogState.hashToken(Json.getString(reply, "token")));
+    } else if (effects.getFirst().hasSetDatasetDeleted()) {
+      assertEquals(4L, reply.get("deleted_version"));
+    }
+  }
+
+  private List<Object> describeAdministeredState() {
+    CatalogState catalog = cluster.catalog;
+    return List.of(
+        catalog.getDatasets(),
+        catalog.getUsers(),
+        catalog.getNodes(),
+        catalog.getRetention(),
+        catalog.getLayouts("swath"));
+  }
+
+  @Test
+  void repeatedChangeOfTheCoordinatorsUndoesNoLaterOne() {
+    // The fake log fails every change, so that no reply is recorded.
+    String path = "/v1/cluster/coordinators";
+    String body = "{\"coordinators\": {\"c0\": \"c0:1\"}}";
+    for (String key : List.of("early", "early", "late")) {
+      headers.put("Idempotency-Key", key);
+      getJson(500, "PUT", path, body);
+    }
+    headers.put("Idempotency-Key", "early");
+    getJson(409, "PUT", path, body);
   }
 
   @Test

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Optional;
 import java.util.zip.CRC32C;
@@ -40,6 +41,24 @@ public final class ChecksummedLine {
     Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
     for (Path path : List.of(directory, directory.resolveSibling(""))) {
       syncPath(path);
+    }
+  }
+
+  /**
+   * Like {@link #writeLine}, for a line within one sector. If no new file can be written, it
+   * overwrites the existing one, which needs no free space and which a disk does atomically.
+   */
+  public static void writeLineOnFullDisk(Path file, String text) throws IOException {
+    try {
+      writeLine(file, text);
+    } catch (IOException failure) {
+      if (!Files.exists(file)) {
+        throw failure;
+      }
+      String line = appendChecksum(text) + "\n";
+      String padding = " ".repeat(Math.max(0, (int) Files.size(file) - line.length()));
+      Files.writeString(
+          file, line + padding, ISO_8859_1, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
     }
   }
 

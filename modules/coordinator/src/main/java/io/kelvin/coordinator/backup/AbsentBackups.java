@@ -4,6 +4,7 @@ import io.kelvin.catalog.Catalog;
 import io.kelvin.coordinator.membership.Node;
 import io.kelvin.protocol.proto.CatalogPosition;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** Takes no backups, for a coordinator among simulated storage nodes that have no files. */
@@ -12,6 +13,9 @@ public record AbsentBackups(Catalog catalog) implements CatalogBackups {
   public CompletableFuture<CatalogPosition> awaitBackup() {
     return CompletableFuture.completedFuture(catalog.getPosition());
   }
+
+  @Override
+  public void checkRecorded(long commandCount, Set<Node> witnesses) {}
 
   @Override
   public CompletableFuture<Boolean> verifyBackup(long commandCount) {

@@ -1,8 +1,12 @@
 package io.kelvin.coordinator.backup;
 
+import io.kelvin.catalog.Catalog;
 import io.kelvin.coordinator.membership.Node;
+import io.kelvin.coordinator.term.LeaderOptions;
 import io.kelvin.protocol.proto.CatalogPosition;
+import io.kelvin.protocol.proto.NodeRole;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** What the leader's other services know of the catalog's backups. Confined to the event loop. */
@@ -17,10 +21,33 @@ public interface CatalogBackups {
   record Status(double ageSeconds, double lagSeconds, List<String> nodeIds) {}
 
   /**
+   * Returns on how many storage nodes an acknowledged change is recorded. A restore is complete
+   * only with fewer absent ones. One of two nodes records the changes alone whenever the other is
+   * down.
+   */
+  static int getRequiredNodeCount(Catalog catalog) {
+    long storageCount =
+        catalog.getNodes().stream()
+            .filter(node -> node.getInfo().getRole() == NodeRole.NODE_ROLE_STORAGE)
+            .count();
+    return storageCount > LeaderOptions.MIN_REPLICA_COUNT
+        ? LeaderOptions.MIN_REPLICA_COUNT
+        : (int) Math.min(1, storageCount);
+  }
+
+  /**
    * Returns the catalog's present position, once a restore would have every applied command. If the
    * storage nodes cannot take them, it returns after a timeout, and {@link Status} shows the lag.
    */
   CompletableFuture<CatalogPosition> awaitBackup();
+
+  /**
+   * Fails with UNAVAILABLE unless a restore would have the commands up to {@code commandCount} or
+   * report their absence, even without the storage nodes that it may ignore.
+   *
+   * @param witnesses the nodes that have recorded the position after those commands
+   */
+  void checkRecorded(long commandCount, Set<Node> witnesses);
 
   /**
    * Returns whether the files from which a restore would have the commands up to {@code

@@ -55,6 +55,11 @@ public final class CommandBuffer implements ReplicatedState<Command, CommandResu
   }
 
   @Override
+  public long getDigest() {
+    return catalog.getDigest();
+  }
+
+  @Override
   public CatalogSnapshot captureSnapshot() {
     return catalog.captureSnapshot();
   }
@@ -105,6 +110,7 @@ public final class CommandBuffer implements ReplicatedState<Command, CommandResu
                 .setPreviousBranchId(previousBranchId)
                 .setBranchId(catalog.getLatestBranchId())
                 .setVersion(catalog.getVersion())
+                .setChangeCount(catalog.getPosition().getChangeCount())
                 .setCommand(command.toByteString())
                 .build());
     entriesByCount.put(catalog.getCommandCount(), new Entry(catalog.getRunningTimeMillis(), frame));

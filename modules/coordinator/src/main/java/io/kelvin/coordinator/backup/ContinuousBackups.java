@@ -11,7 +11,9 @@ import io.kelvin.protocol.proto.CatalogPosition;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -102,6 +104,27 @@ public final class ContinuousBackups implements CatalogBackups {
   }
 
   @Override
+  public void checkRecorded(long commandCount, Set<Node> witnesses) {
+    Set<Node> nodes = new HashSet<>(witnesses);
+    holders.getHolders().stream()
+        .filter(
+            holder -> holder.getSavedCount() >= Math.max(commandCount, holder.getStartCount() + 1))
+        .forEach(holder -> nodes.add(holder.getNode()));
+    SnapshotBackups.Backup latest = snapshots.getLatest();
+    if (latest != null && latest.name().commandCount() >= commandCount) {
+      nodes.addAll(BackupHolders.getNodes(latest.holders()));
+    }
+    int requiredCount = CatalogBackups.getRequiredNodeCount(term.getCatalog());
+    if (nodes.size() < requiredCount) {
+      throw new KelvinException(
+          ErrorCode.UNAVAILABLE,
+          ("the change is in effect but not acknowledged: %d storage nodes have recorded it, and a restore"
+                  + " of the catalog needs %d. Repeat the request once they are back")
+              .formatted(nodes.size(), requiredCount));
+    }
+  }
+
+  @Override
   public CompletableFuture<Boolean> verifyBackup(long commandCount) {
     CompletableFuture<?> write =
         commandCount <= restorableCount ? CompletableFuture.completedFuture(null) : awaitBackup();
@@ -169,6 +192,10 @@ public final class ContinuousBackups implements CatalogBackups {
     }
     if (isCleared) {
       holders.updateHolders();
+      if (!holders.getHolders().isEmpty()) {
+        // A live storage node has compared its position, so the catalog lacks none of its versions.
+        term.publishDigests();
+      }
       advanceBackup();
     } else {
       rollbackCheck

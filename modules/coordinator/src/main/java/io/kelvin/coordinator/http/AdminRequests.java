@@ -4,7 +4,9 @@ import com.google.protobuf.ByteString;
 import io.kelvin.catalog.CatalogState;
 import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.core.ErrorCode;
+import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
+import io.kelvin.protocol.FeatureLevels;
 import io.kelvin.protocol.proto.Command;
 import io.kelvin.protocol.proto.RequestReply;
 import io.kelvin.transport.http.HttpRequest;
@@ -15,12 +17,11 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.Supplier;
 
 /**
- * Serves each administrative change once. The reply is committed before it is sent, so that every
- * later attempt with the same idempotency key gets it and changes nothing. Confined to the event
- * loop.
+ * Serves each administrative change once. The command with its effect also records the request, so
+ * that no later attempt with the same idempotency key changes anything. The reply is committed
+ * before it is sent, so that each of them gets it. Confined to the event loop.
  */
 final class AdminRequests {
   /** A client does not repeat a request that has failed with one of these. */
@@ -64,21 +65,87 @@ final class AdminRequests {
   }
 
   /**
-   * Runs {@code removal}, which fails with NOT_FOUND unless its target exists. If an earlier
-   * attempt of the request found the target, and its leader was deposed before the reply, that is a
-   * success.
+   * Runs {@code change} unless an earlier attempt of the request has taken effect, and its leader
+   * was deposed before the reply. The change must submit its effect in the command that it is
+   * passed.
    */
+  static CompletableFuture<?> applyOnce(
+      ApiCall call, Function<Command.Builder, CompletableFuture<?>> change) {
+    return findAppliedRequest(call).isPresent()
+        ? CompletableFuture.completedFuture(null)
+        : change.apply(createCommand(call, ByteString.EMPTY));
+  }
+
+  /** Like {@link #applyOnce}, and returns the {@code reply} of the attempt that took effect. */
+  static CompletableFuture<HttpResponse> applyOnce(
+      ApiCall call,
+      Map<String, Object> reply,
+      Function<Command.Builder, CompletableFuture<?>> change) {
+    ByteString body = ByteString.copyFromUtf8(Json.write(reply));
+    return findAppliedRequest(call)
+        .map(applied -> CompletableFuture.completedFuture(applied.getBody()))
+        .orElseGet(() -> change.apply(createCommand(call, body)).thenApply(_ -> body))
+        .thenApply(first -> HttpResponse.bytes(200, "application/json", first.toByteArray()));
+  }
+
+  /** Like {@link #applyOnce}, for a change that fails with NOT_FOUND unless its target exists. */
   static CompletableFuture<?> removeOnce(
-      ApiCall call, boolean isTargetPresent, Supplier<CompletableFuture<?>> removal) {
+      ApiCall call,
+      boolean isTargetPresent,
+      Function<Command.Builder, CompletableFuture<?>> removal) {
     LeaderTerm term = call.leader().term();
     ByteString hash = hashRequest(call);
-    if (isTargetPresent) {
-      return recordReply(term, RequestReply.newBuilder().setRequestHash(hash).build())
-          .thenCompose(_ -> removal.get());
+    if (!isTargetPresent && term.getCatalog().findReply(hash).isPresent()) {
+      return CompletableFuture.completedFuture(null);
     }
-    return term.getCatalog().findReply(hash).isPresent()
-        ? CompletableFuture.completedFuture(null)
-        : removal.get();
+    // Where the command cannot record the request, a record of its start tells a repeat from a
+    // miss.
+    return isTargetPresent && !hasAtomicRequests(call)
+        ? recordReply(term, RequestReply.newBuilder().setRequestHash(hash).build())
+            .thenCompose(_ -> applyOnce(call, removal))
+        : applyOnce(call, removal);
+  }
+
+  /**
+   * Records the start of a change that is no command, and that can therefore be repeated. Returns
+   * false for a repeat after another request for the same path has started, which it would undo.
+   */
+  static CompletableFuture<Boolean> startUnlessSuperseded(ApiCall call) {
+    LeaderTerm term = call.leader().term();
+    ByteString hash = hashRequest(call);
+    ByteString latestKey = CatalogState.hashToken(call.request().getPath());
+    if (term.getCatalog().findReply(hash).isPresent()) {
+      return CompletableFuture.completedFuture(
+          term.getCatalog()
+              .findReply(latestKey)
+              .filter(latest -> latest.getBody().equals(hash))
+              .isPresent());
+    }
+    return recordReply(
+            term, RequestReply.newBuilder().setRequestHash(latestKey).setBody(hash).build())
+        .thenCompose(_ -> recordReply(term, RequestReply.newBuilder().setRequestHash(hash).build()))
+        .thenApply(_ -> true);
+  }
+
+  /** Returns the record of the request if its command has been applied, and it has no reply yet. */
+  static Optional<RequestReply> findAppliedRequest(ApiCall call) {
+    return call.leader()
+        .term()
+        .getCatalog()
+        .findReply(hashRequest(call))
+        .filter(RequestReply::hasAppliedVersion);
+  }
+
+  private static Command.Builder createCommand(ApiCall call, ByteString replyBody) {
+    Command.Builder command = Command.newBuilder();
+    return hasAtomicRequests(call)
+        ? command.setRequest(
+            RequestReply.newBuilder().setRequestHash(hashRequest(call)).setBody(replyBody))
+        : command;
+  }
+
+  private static boolean hasAtomicRequests(ApiCall call) {
+    return call.leader().term().getCatalog().getFeatureLevel() >= FeatureLevels.ATOMIC_REQUESTS;
   }
 
   private static ByteString hashRequest(ApiCall call) {

@@ -48,11 +48,11 @@ final class ClusterRoutes {
   void addTo(LeaderRouter router) {
     router.addRoute("GET", "/v1/cluster", USER_ROLE_QUERY, this::getCluster);
     String nodePath = "/v1/cluster/nodes/{id}";
-    router.addAdminRoute("PUT", nodePath + "/drain", call -> setDraining(call, true));
-    router.addAdminRoute("DELETE", nodePath + "/drain", call -> setDraining(call, false));
-    router.addAdminRoute("PUT", nodePath + "/maintenance", ClusterRoutes::startMaintenance);
-    router.addAdminRoute("DELETE", nodePath + "/maintenance", call -> setMaintenance(call, 0));
-    router.addAdminRoute("DELETE", nodePath, ClusterRoutes::removeNode);
+    router.addNodeRoute("PUT", nodePath + "/drain", call -> setDraining(call, true));
+    router.addNodeRoute("DELETE", nodePath + "/drain", call -> setDraining(call, false));
+    router.addNodeRoute("PUT", nodePath + "/maintenance", ClusterRoutes::startMaintenance);
+    router.addNodeRoute("DELETE", nodePath + "/maintenance", call -> setMaintenance(call, 0));
+    router.addNodeRoute("DELETE", nodePath, ClusterRoutes::removeNode);
     router.addAdminRoute("PUT", COORDINATORS_PATH, this::setCoordinators);
     router.addAdminRoute("PUT", "/v1/cluster/collection", ClusterRoutes::enableCollection);
   }
@@ -181,7 +181,9 @@ final class ClusterRoutes {
           "a maintenance must last 1 to %d seconds, got %d"
               .formatted(MAX_MAINTENANCE_SECONDS, seconds));
     }
-    call.leader().replication().checkMaintainable(getNode(call));
+    if (AdminRequests.findAppliedRequest(call).isEmpty()) {
+      call.leader().replication().checkMaintainable(getNode(call));
+    }
     return setMaintenance(call, 1000 * seconds);
   }
 
@@ -195,21 +197,22 @@ final class ClusterRoutes {
               .formatted(FeatureLevels.MAINTENANCE, level));
     }
     Node node = getNode(call);
-    return leader
-        .membership()
-        .setMaintenance(node, millis)
+    return AdminRequests.applyOnce(
+            call, command -> leader.membership().setMaintenance(node, millis, command))
         .thenApply(_ -> HttpResponse.json(200, describeNode(leader, node)));
   }
 
   private static CompletableFuture<HttpResponse> setDraining(ApiCall call, boolean isDraining) {
     LeaderServices leader = call.leader();
     Node node = getNode(call);
-    if (isDraining && !node.isDraining()) {
-      leader.replication().checkDrainable(node);
-    }
-    return leader
-        .membership()
-        .setDraining(node, isDraining)
+    return AdminRequests.applyOnce(
+            call,
+            command -> {
+              if (isDraining && !node.isDraining()) {
+                leader.replication().checkDrainable(node);
+              }
+              return leader.membership().setDraining(node, isDraining, command);
+            })
         .thenApply(_ -> HttpResponse.json(200, describeNode(leader, node)));
   }
 
@@ -219,7 +222,7 @@ final class ClusterRoutes {
     return AdminRequests.removeOnce(
             call,
             call.leader().membership().findNode(nodeId) != null,
-            () -> call.leader().replication().removeNode(getNode(call), isForced))
+            command -> call.leader().replication().removeNode(getNode(call), isForced, command))
         .thenApply(_ -> HttpResponse.json(200, Map.of("id", nodeId)));
   }
 
@@ -228,8 +231,22 @@ final class ClusterRoutes {
         .thenApply(body -> Json.getObject(Json.parseObject(body), "coordinators"))
         .thenCompose(
             addresses ->
-                log.setMembers(parseMembers(addresses))
+                setMembersOnce(call, parseMembers(addresses))
                     .thenApply(_ -> HttpResponse.json(200, Map.of("coordinators", addresses))));
+  }
+
+  private CompletableFuture<Void> setMembersOnce(ApiCall call, List<RaftMember> members) {
+    return AdminRequests.startUnlessSuperseded(call)
+        .thenCompose(
+            isLatest -> {
+              if (!isLatest) {
+                throw new KelvinException(
+                    ErrorCode.CONFLICT,
+                    "another request has set the coordinators since the first attempt of this one; they are now "
+                        + log.getMembers());
+              }
+              return log.setMembers(members);
+            });
   }
 
   private static List<RaftMember> parseMembers(Map<String, Object> addresses) {
@@ -243,9 +260,10 @@ final class ClusterRoutes {
   }
 
   private static CompletableFuture<HttpResponse> enableCollection(ApiCall call) {
-    return call.leader()
-        .replication()
-        .enableCollection(call.request().getLongParameter("delete_tile_count", 0))
+    long confirmedTileCount = call.request().getLongParameter("delete_tile_count", 0);
+    return AdminRequests.applyOnce(
+            call,
+            command -> call.leader().replication().enableCollection(confirmedTileCount, command))
         .thenApply(_ -> HttpResponse.json(200, Map.of("is_collection_enabled", true)));
   }
 

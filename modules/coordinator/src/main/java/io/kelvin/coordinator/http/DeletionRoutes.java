@@ -12,6 +12,7 @@ import io.kelvin.protocol.proto.CommandResult;
 import io.kelvin.protocol.proto.DatasetRecord;
 import io.kelvin.protocol.proto.DeleteTiles;
 import io.kelvin.protocol.proto.DeletedTiles;
+import io.kelvin.protocol.proto.RequestReply;
 import io.kelvin.protocol.proto.SetDatasetDeleted;
 import io.kelvin.protocol.proto.UserRole;
 import io.kelvin.transport.http.HttpResponse;
@@ -44,14 +45,24 @@ final class DeletionRoutes {
 
   private static CompletableFuture<HttpResponse> setDeleted(ApiCall call, boolean isDeleted) {
     String name = Names.checkDatasetName(call.request().getPathParameter("name"));
-    SetDatasetDeleted.Builder command =
+    SetDatasetDeleted.Builder change =
         SetDatasetDeleted.newBuilder().setDataset(name).setIsDeleted(isDeleted);
-    return commitCommand(call, Command.newBuilder().setSetDatasetDeleted(command))
+    return AdminRequests.applyOnce(
+            call, command -> submitCommand(call, command.setSetDatasetDeleted(change)))
         .thenApply(
             _ -> {
               Catalog catalog = call.leader().term().getCatalog();
               DatasetRecord dataset =
                   catalog.findDataset(name).orElse(DatasetRecord.getDefaultInstance());
+              // A later request can have changed the dataset since an earlier attempt took effect.
+              long appliedVersion =
+                  AdminRequests.findAppliedRequest(call)
+                      .map(RequestReply::getAppliedVersion)
+                      .orElse(catalog.getVersion());
+              long deletedVersion =
+                  dataset.getDeletedVersion() == 0
+                      ? appliedVersion
+                      : Math.min(appliedVersion, dataset.getDeletedVersion());
               LOG.info(
                   "user {} {} dataset {}, with {} tiles",
                   call.user().getName(),
@@ -68,7 +79,7 @@ final class DeletionRoutes {
                       "stored_bytes",
                       dataset.getStoredBytes(),
                       "deleted_version",
-                      dataset.getDeletedVersion() == 0 ? null : dataset.getDeletedVersion()));
+                      isDeleted ? deletedVersion : null));
             });
   }
 
@@ -105,7 +116,8 @@ final class DeletionRoutes {
             .setDataset(dataset)
             .addAllVersions(batch.versions())
             .setRequestId(call.getIdempotencyKey());
-    return commitCommand(call, Command.newBuilder().setDeleteTiles(command))
+    return submitCommand(call, Command.newBuilder().setDeleteTiles(command))
+        .thenCompose(result -> call.leader().recordVersion(List.of()).thenApply(_ -> result))
         .thenApply(
             result -> {
               LOG.info(
@@ -118,8 +130,7 @@ final class DeletionRoutes {
             });
   }
 
-  /** Completes once the storage nodes have the command in their backup. */
-  private static CompletableFuture<CommandResult> commitCommand(
+  private static CompletableFuture<CommandResult> submitCommand(
       ApiCall call, Command.Builder command) {
     int level = call.leader().term().getCatalog().getFeatureLevel();
     if (level < MIN_FEATURE_LEVEL) {
@@ -128,10 +139,7 @@ final class DeletionRoutes {
           "deleting in bulk needs feature level %d, but the cluster has level %d; finish its upgrade"
               .formatted(MIN_FEATURE_LEVEL, level));
     }
-    return call.leader()
-        .term()
-        .submit(command)
-        .thenCompose(result -> call.leader().recordVersion(List.of()).thenApply(_ -> result));
+    return call.leader().term().submit(command);
   }
 
   private static Deletion parseDeletion(byte[] body, long catalogVersion) {

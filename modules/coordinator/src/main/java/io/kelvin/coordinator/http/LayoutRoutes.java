@@ -7,7 +7,6 @@ import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
-import io.kelvin.protocol.proto.Command;
 import io.kelvin.protocol.proto.LayoutRecord;
 import io.kelvin.protocol.proto.RemoveLayout;
 import io.kelvin.transport.http.HttpResponse;
@@ -51,29 +50,32 @@ final class LayoutRoutes {
             .setUser(call.user().getName());
     return call.readBody()
         .thenApply(body -> layout.setJson(Json.write(Json.parseObject(body))))
-        .thenCompose(_ -> call.leader().term().submit(Command.newBuilder().setPutLayout(layout)))
+        .thenCompose(
+            _ ->
+                AdminRequests.applyOnce(
+                    call, command -> call.leader().term().submit(command.setPutLayout(layout))))
         .thenApply(_ -> reportChange(call, "saved"));
   }
 
   private static CompletableFuture<HttpResponse> removeLayout(ApiCall call) {
-    RemoveLayout.Builder command =
+    RemoveLayout.Builder removal =
         RemoveLayout.newBuilder().setDataset(getDatasetName(call)).setName(getLayoutName(call));
     LeaderTerm term = call.leader().term();
     boolean isPresent =
-        term.getCatalog().getLayouts(command.getDataset()).stream()
-            .anyMatch(layout -> layout.getName().equals(command.getName()));
+        term.getCatalog().getLayouts(removal.getDataset()).stream()
+            .anyMatch(layout -> layout.getName().equals(removal.getName()));
     return AdminRequests.removeOnce(
             call,
             isPresent,
-            () -> {
+            command -> {
               if (!isPresent) {
                 throw new KelvinException(
                     ErrorCode.NOT_FOUND,
                     "dataset %s has no layout %s"
                         .formatted(
-                            Json.describe(command.getDataset()), Json.describe(command.getName())));
+                            Json.describe(removal.getDataset()), Json.describe(removal.getName())));
               }
-              return term.submit(Command.newBuilder().setRemoveLayout(command));
+              return term.submit(command.setRemoveLayout(removal));
             })
         .thenApply(_ -> reportChange(call, "removed"));
   }

@@ -65,9 +65,26 @@ final class LeaderRouter {
                 // The list of coordinators is in no backup. A revocation must survive a restore.
                 .thenCompose(
                     response ->
-                        canEndLeadership
+                        canEndLeadership || response.status() != 200
                             ? CompletableFuture.completedFuture(response)
-                            : call.leader().backups().awaitBackup().thenApply(_ -> response)));
+                            : call.leader().recordVersion(List.of()).thenApply(_ -> response)));
+  }
+
+  /**
+   * Like {@link #addAdminRoute}, for a change of a node. An operator needs those while storage
+   * nodes are down, so it is acknowledged even if too few can record it.
+   */
+  void addNodeRoute(
+      String method, String pattern, Function<ApiCall, CompletableFuture<HttpResponse>> handler) {
+    addRoute(
+        method,
+        pattern,
+        UserRole.USER_ROLE_ADMIN,
+        call ->
+            adminRequests
+                .serveOnce(call, false, handler)
+                .thenCompose(
+                    response -> call.leader().backups().awaitBackup().thenApply(_ -> response)));
   }
 
   /** Adds a GET route for every user, whose response is the handler's value as JSON. */

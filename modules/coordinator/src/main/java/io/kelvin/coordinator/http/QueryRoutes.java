@@ -13,6 +13,7 @@ import io.kelvin.core.KelvinException;
 import io.kelvin.core.Query;
 import io.kelvin.core.QueryParser;
 import io.kelvin.protocol.QueryIds;
+import io.kelvin.protocol.proto.QueryPhase;
 import io.kelvin.protocol.proto.QueryRecord;
 import io.kelvin.transport.ByteBudget;
 import io.kelvin.transport.http.HttpResponse;
@@ -64,6 +65,7 @@ final class QueryRoutes {
     String key = call.getIdempotencyKey();
     return call.readBody()
         .thenCompose(body -> findOrSubmitQuery(call, body, key))
+        .thenCompose(record -> call.leader().awaitQueryBackup().thenApply(_ -> record))
         .thenApply(
             record -> {
               // The state is that of the acceptance, so a repeated key gets the same response.
@@ -176,6 +178,11 @@ final class QueryRoutes {
         .queries()
         .getTable()
         .awaitEnd(getQueryId(call), call.getWaitMillis())
+        .thenCompose(
+            status ->
+                status.record().getPhase() == QueryPhase.QUERY_PHASE_ACTIVE
+                    ? CompletableFuture.completedFuture(status)
+                    : call.leader().awaitQueryBackup().thenApply(_ -> status))
         .thenApply(
             status ->
                 HttpResponse.bytes(200, "application/json", QueryJson.encodeFullStatus(status)));
@@ -196,7 +203,8 @@ final class QueryRoutes {
         .queries()
         .cancelQuery(queryId)
         .thenApply(
-            after -> HttpResponse.json(200, QueryJson.describeStatus(table.getStatus(after))));
+            after -> HttpResponse.json(200, QueryJson.describeStatus(table.getStatus(after))))
+        .thenCompose(response -> call.leader().awaitQueryBackup().thenApply(_ -> response));
   }
 
   private CompletableFuture<HttpResponse> explainQuery(ApiCall call) {

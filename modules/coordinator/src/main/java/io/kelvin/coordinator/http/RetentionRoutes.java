@@ -1,10 +1,11 @@
 package io.kelvin.coordinator.http;
 
+import io.kelvin.catalog.RetentionPeriods;
 import io.kelvin.cluster.Setting;
+import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
-import io.kelvin.protocol.proto.Command;
 import io.kelvin.protocol.proto.Retention;
 import io.kelvin.protocol.proto.RetentionPeriod;
 import io.kelvin.transport.http.HttpResponse;
@@ -24,12 +25,12 @@ final class RetentionRoutes {
   private RetentionRoutes() {}
 
   static void addTo(LeaderRouter router) {
-    router.addJsonRoute(PATH, RetentionRoutes::describeRetention);
+    router.addJsonRoute(
+        PATH, call -> describeRetention(call.leader().term().getCatalog().getRetention()));
     router.addAdminRoute("PUT", PATH, RetentionRoutes::setRetention);
   }
 
-  private static Map<String, Object> describeRetention(ApiCall call) {
-    Retention retention = call.leader().term().getCatalog().getRetention();
+  private static Map<String, Object> describeRetention(Retention retention) {
     if (!retention.hasSnapshots() || !retention.hasResults()) {
       throw new KelvinException(
           ErrorCode.UNAVAILABLE, "the leader has not recorded the retention periods yet");
@@ -43,12 +44,22 @@ final class RetentionRoutes {
     return call.readBody()
         .thenApply(body -> parseRetention(Json.parseObject(body)))
         .thenCompose(
-            update -> call.leader().term().submit(Command.newBuilder().setUpdateRetention(update)))
-        .thenApply(
-            _ -> {
-              Map<String, Object> periods = describeRetention(call);
-              LOG.info("user {} set the retention to {}", call.user().getName(), periods);
-              return HttpResponse.json(200, periods);
+            update -> {
+              LeaderTerm term = call.leader().term();
+              Map<String, Object> periods =
+                  describeRetention(
+                      RetentionPeriods.applyUpdate(term.getCatalog().getRetention(), update));
+              return AdminRequests.applyOnce(
+                  call,
+                  periods,
+                  command ->
+                      term.submit(command.setUpdateRetention(update))
+                          .thenRun(
+                              () ->
+                                  LOG.info(
+                                      "user {} set the retention to {}",
+                                      call.user().getName(),
+                                      periods)));
             });
   }
 

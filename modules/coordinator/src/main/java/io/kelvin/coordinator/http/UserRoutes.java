@@ -11,7 +11,6 @@ import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.FeatureLevels;
-import io.kelvin.protocol.proto.Command;
 import io.kelvin.protocol.proto.PutUser;
 import io.kelvin.protocol.proto.RemoveUser;
 import io.kelvin.protocol.proto.SetUserLimits;
@@ -92,17 +91,21 @@ final class UserRoutes {
                       .setRole(parseRole(Json.parseObject(body)))
                       .setTokenHash(Authenticator.getHash(call.request(), NEW_TOKEN_HASH_HEADER))
                       .build();
-              return call.leader()
-                  .term()
-                  .submit(Command.newBuilder().setPutUser(PutUser.newBuilder().setUser(user)))
-                  .thenApply(_ -> user);
-            })
-        .thenApply(
-            user -> {
-              LOG.info("user {} issued a token for user {}", call.user().getName(), name);
               Map<String, Object> reply = describeUser(user);
               reply.put(NONCE_KEY, call.request().getHeader(NONCE_HEADER));
-              return HttpResponse.json(200, reply);
+              return AdminRequests.applyOnce(
+                  call,
+                  reply,
+                  command ->
+                      call.leader()
+                          .term()
+                          .submit(command.setPutUser(PutUser.newBuilder().setUser(user)))
+                          .thenRun(
+                              () ->
+                                  LOG.info(
+                                      "user {} issued a token for user {}",
+                                      call.user().getName(),
+                                      name)));
             });
   }
 
@@ -114,7 +117,7 @@ final class UserRoutes {
     return AdminRequests.removeOnce(
             call,
             isPresent,
-            () -> {
+            command -> {
               if (!isPresent) {
                 throw new KelvinException(
                     ErrorCode.NOT_FOUND, "no user has the name " + Json.describe(name));
@@ -122,11 +125,14 @@ final class UserRoutes {
               // The cancellations precede the removal in the log, in case this leader fails.
               return CompletableFuture.allOf(
                   queries.cancelQueriesOf(name),
-                  term.submit(
-                      Command.newBuilder().setRemoveUser(RemoveUser.newBuilder().setName(name))));
+                  term.submit(command.setRemoveUser(RemoveUser.newBuilder().setName(name))));
             })
-        // This covers the acceptances that were in flight.
-        .thenCompose(_ -> queries.cancelQueriesOf(name))
+        // This covers the acceptances that were in flight, unless the name has a new user by now.
+        .thenCompose(
+            _ ->
+                term.getCatalog().findUser(name).isPresent()
+                    ? CompletableFuture.completedFuture(null)
+                    : queries.cancelQueriesOf(name))
         .thenApply(
             _ -> {
               LOG.info("user {} removed user {}", call.user().getName(), name);
@@ -142,17 +148,22 @@ final class UserRoutes {
     return call.readBody()
         .thenApply(body -> UserLimitsJson.parseLimits(Json.parseObject(body)))
         .thenCompose(
-            limits ->
-                term.submit(
-                        Command.newBuilder()
-                            .setSetUserLimits(
-                                SetUserLimits.newBuilder().setName(name).setLimits(limits)))
-                    .thenApply(_ -> UserLimitsJson.describeLimits(limits)))
-        .thenApply(
             limits -> {
-              LOG.info(
-                  "user {} set the limits of user {} to {}", call.user().getName(), name, limits);
-              return HttpResponse.json(200, Json.createObject("name", name, "limits", limits));
+              Map<String, Object> described = UserLimitsJson.describeLimits(limits);
+              return AdminRequests.applyOnce(
+                  call,
+                  Json.createObject("name", name, "limits", described),
+                  command ->
+                      term.submit(
+                              command.setSetUserLimits(
+                                  SetUserLimits.newBuilder().setName(name).setLimits(limits)))
+                          .thenRun(
+                              () ->
+                                  LOG.info(
+                                      "user {} set the limits of user {} to {}",
+                                      call.user().getName(),
+                                      name,
+                                      described)));
             });
   }
 

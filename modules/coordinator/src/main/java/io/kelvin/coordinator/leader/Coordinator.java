@@ -43,6 +43,7 @@ public final class Coordinator implements ReplicatedLog.Listener {
     ConnectivityMonitor.registerMethod(environment);
     RetentionMonitor.registerMethod(environment);
     FeatureLevelMonitor.registerMethod(environment);
+    HaltMonitor.registerMethod(environment);
     environment
         .transport()
         .register(
@@ -133,6 +134,7 @@ public final class Coordinator implements ReplicatedLog.Listener {
     FileReleaser.start(services);
     RetentionMonitor.startMonitor(environment, services.term());
     FeatureLevelMonitor.startMonitor(environment, services.term());
+    HaltMonitor.startMonitor(environment, services);
   }
 
   @Override

@@ -50,6 +50,7 @@ public record LeaderServices(
     Calibrator calibrator) {
 
   private static final long CALIBRATION_INTERVAL_MILLIS = 250;
+  private static final long QUERY_BACKUP_TIMEOUT_MILLIS = 500;
 
   static LeaderServices start(LeaderTerm term, @Nullable BackupOptions backupOptions) {
     FeatureLevelMonitor.initializeNewCatalog(term);
@@ -99,13 +100,31 @@ public record LeaderServices(
   }
 
   /**
-   * Precedes the acknowledgement of a version. Storage nodes first get its commands, and then its
-   * position, so that a position without commands shows a restore that something is missing.
+   * Precedes the acknowledgement of a change. Storage nodes first get its commands, and then its
+   * position, so that a position without commands shows a restore that something is missing. Fails
+   * with UNAVAILABLE if too few have either, since a restore would then lack the change unnoticed.
    */
   public CompletableFuture<Void> recordVersion(List<String> replicaNodeIds) {
+    long commandCount = term.getCatalog().getCommandCount();
     return backups
         .awaitBackup()
-        .thenCompose(position -> rollbackCheck.recordPosition(position, replicaNodeIds));
+        .thenCompose(position -> rollbackCheck.recordPosition(position, replicaNodeIds))
+        .thenAccept(
+            witnesses -> {
+              term.checkNotEnded();
+              backups.checkRecorded(commandCount, witnesses);
+            });
+  }
+
+  /**
+   * Precedes a reply that states a query's acceptance or end. A query can be repeated, so storage
+   * nodes that are slow or down do not fail it.
+   */
+  public CompletableFuture<Void> awaitQueryBackup() {
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    var timer = term.getLoop().schedule(QUERY_BACKUP_TIMEOUT_MILLIS, () -> result.complete(null));
+    backups.awaitBackup().whenComplete((_, _) -> result.complete(null));
+    return result.thenRun(timer::cancel);
   }
 
   void stop() {

@@ -403,11 +403,17 @@ public final class Membership implements Admission.ComputeNodes {
   }
 
   public CompletableFuture<Void> setDraining(Node node, boolean isDraining) {
-    SetDraining.Builder command =
+    return setDraining(node, isDraining, Command.newBuilder());
+  }
+
+  /** Submits the change in {@code command}, which can have the record of its request. */
+  public CompletableFuture<Void> setDraining(
+      Node node, boolean isDraining, Command.Builder command) {
+    SetDraining.Builder change =
         SetDraining.newBuilder().setNodeId(node.getId()).setIsDraining(isDraining);
     int drainCount = isDraining ? 1 : 0;
     node.pendingDrainCount += drainCount;
-    return term.submit(Command.newBuilder().setSetDraining(command))
+    return term.submit(command.setSetDraining(change))
         .whenComplete((_, _) -> node.pendingDrainCount -= drainCount)
         .thenAccept(
             result -> {
@@ -416,13 +422,18 @@ public final class Membership implements Admission.ComputeNodes {
             });
   }
 
-  /** Starts or extends the node's maintenance; a duration of 0 ends it. */
   public CompletableFuture<Void> setMaintenance(Node node, long durationMillis) {
+    return setMaintenance(node, durationMillis, Command.newBuilder());
+  }
+
+  /** Starts or extends the node's maintenance in {@code command}; a duration of 0 ends it. */
+  public CompletableFuture<Void> setMaintenance(
+      Node node, long durationMillis, Command.Builder command) {
     long endMillis = durationMillis == 0 ? 0 : term.getRunningTimeMillis() + durationMillis;
-    SetMaintenance.Builder command =
+    SetMaintenance.Builder change =
         SetMaintenance.newBuilder().setNodeId(node.getId()).setEndMillis(endMillis);
     node.pendingMaintenanceCount++;
-    return term.submit(Command.newBuilder().setSetMaintenance(command))
+    return term.submit(command.setSetMaintenance(change))
         .thenAccept(
             result -> {
               node.record = result.getNode();
@@ -431,9 +442,8 @@ public final class Membership implements Admission.ComputeNodes {
         .whenComplete((_, _) -> node.pendingMaintenanceCount--);
   }
 
-  public CompletableFuture<Void> removeNode(Node node) {
-    return term.submit(
-            Command.newBuilder().setRemoveNode(RemoveNode.newBuilder().setNodeId(node.getId())))
+  public CompletableFuture<Void> removeNode(Node node, Command.Builder command) {
+    return term.submit(command.setRemoveNode(RemoveNode.newBuilder().setNodeId(node.getId())))
         .thenRun(
             () -> {
               nodesById.remove(node.getId(), node);

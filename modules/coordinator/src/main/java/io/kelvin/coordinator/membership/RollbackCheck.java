@@ -4,6 +4,7 @@ import io.kelvin.coordinator.term.LeaderOptions;
 import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.protocol.BlobMethods;
+import io.kelvin.protocol.CatalogPositions;
 import io.kelvin.protocol.proto.CatalogPosition;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -30,6 +31,7 @@ public final class RollbackCheck {
   /** The storage nodes of earlier terms whose positions this term has not compared. */
   private final Set<Node> uncheckedNodes = new HashSet<>();
 
+  private final CompletableFuture<CatalogPosition> missingPosition = new CompletableFuture<>();
   private CompletableFuture<Void> poll = CompletableFuture.completedFuture(null);
 
   public RollbackCheck(LeaderTerm term, Membership membership) {
@@ -46,6 +48,11 @@ public final class RollbackCheck {
         });
   }
 
+  /** Completes if the term is halted, with the position that its catalog lacks. */
+  public CompletableFuture<CatalogPosition> awaitMissingPosition() {
+    return missingPosition.copy();
+  }
+
   /** Halts the term if the catalog lacks the node's {@code position}, and then fails. */
   public CompletableFuture<Void> checkPosition(String nodeId, CatalogPosition position) {
     if (!term.getCatalog().lacksPosition(position)) {
@@ -60,6 +67,7 @@ public final class RollbackCheck {
                 String reason = describeRollback(nodeId, position);
                 LOG.error("{}", reason);
                 term.halt(reason);
+                missingPosition.complete(position);
                 term.checkNotHalted(ErrorCode.UNAVAILABLE);
               }
             });
@@ -85,10 +93,11 @@ public final class RollbackCheck {
 
   /**
    * Has two live storage nodes record {@code position}, and by preference those of {@code
-   * replicaNodeIds}. A node that fails delays the acknowledgement, and does not prevent it.
+   * replicaNodeIds}. Returns those that have fsynced it in time.
    */
-  public CompletableFuture<Void> recordPosition(
+  public CompletableFuture<Set<Node>> recordPosition(
       CatalogPosition position, List<String> replicaNodeIds) {
+    Set<Node> witnesses = new HashSet<>();
     return CompletableFuture.allOf(
             Stream.concat(
                     replicaNodeIds.stream().map(membership::findNode).filter(Objects::nonNull),
@@ -97,9 +106,17 @@ public final class RollbackCheck {
                 .filter(Permission.COUNT_COPY)
                 .distinct()
                 .limit(Math.max(WITNESS_COUNT, replicaNodeIds.size()))
-                .map(node -> sendPosition(node, position))
+                .map(
+                    node ->
+                        sendPosition(node, position)
+                            .thenAccept(
+                                saved -> {
+                                  if (CatalogPositions.includes(saved, position)) {
+                                    witnesses.add(node);
+                                  }
+                                }))
                 .toArray(CompletableFuture<?>[]::new))
-        .exceptionally(_ -> null);
+        .handle((_, _) -> witnesses);
   }
 
   private CompletableFuture<Void> pollNodes() {
@@ -127,12 +144,20 @@ public final class RollbackCheck {
   }
 
   private String describeRollback(String nodeId, CatalogPosition position) {
-    return ("the catalog has gone back in time: node %s has recorded the acknowledged version %d,"
+    CatalogPosition latest = term.getCatalog().getPosition();
+    boolean lacksVersion =
+        term.getCatalog()
+            .lacksPosition(position.toBuilder().clearChangeCount().clearChangeBranchId().build());
+    return ("the catalog has gone back in time: node %s has recorded the acknowledged %s %d,"
             + " which the coordinators lack; their latest is %d. Nothing is answered or deleted."
             + " Restart the coordinators on their latest data directories. If those are lost, stop"
             + " them, run 'kelvin cluster fetch-backup', and restore that file."
             + " If the node has the data directory of a copy of this cluster, stop it"
             + " and restart the leader")
-        .formatted(nodeId, position.getVersion(), term.getCatalog().getVersion());
+        .formatted(
+            nodeId,
+            lacksVersion ? "version" : "administrative change",
+            lacksVersion ? position.getVersion() : position.getChangeCount(),
+            lacksVersion ? latest.getVersion() : latest.getChangeCount());
   }
 }

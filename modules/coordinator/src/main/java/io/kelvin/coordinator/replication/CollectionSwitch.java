@@ -61,7 +61,7 @@ final class CollectionSwitch {
    * file can have a tile that lacks replicas, and the number of tiles that would be deleted is 0 or
    * {@code confirmedTileCount}.
    */
-  CompletableFuture<?> enableCollection(long confirmedTileCount) {
+  CompletableFuture<?> enableCollection(long confirmedTileCount, Command.Builder request) {
     List<Node> nodes = membership.getNodes(Node::isStorage);
     if (!nodes.stream().allMatch(Node::isLive)) {
       membership.checkStatesKnown(true);
@@ -90,7 +90,7 @@ final class CollectionSwitch {
               checkRetainedTiles(result);
               return confirmDeletion(result, confirmedTileCount);
             })
-        .thenCompose(_ -> term.submit(Command.newBuilder().setEnableCollection(command)));
+        .thenCompose(_ -> term.submit(request.setEnableCollection(command)));
   }
 
   private void checkRetainedTiles(CollectionAudit result) {

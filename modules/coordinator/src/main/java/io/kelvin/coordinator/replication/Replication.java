@@ -11,6 +11,7 @@ import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.proto.BlobCopy;
+import io.kelvin.protocol.proto.Command;
 import io.kelvin.protocol.proto.Empty;
 import io.kelvin.protocol.proto.LocateTilesRequest;
 import io.kelvin.protocol.proto.LocateTilesResponse;
@@ -340,13 +341,18 @@ public final class Replication {
    * @param force whether to go on although some of its tiles lack two live replicas elsewhere
    */
   public CompletableFuture<Void> removeNode(Node node, boolean force) {
+    return removeNode(node, force, Command.newBuilder());
+  }
+
+  /** Submits the removal in {@code command}, which can have the record of its request. */
+  public CompletableFuture<Void> removeNode(Node node, boolean force, Command.Builder command) {
     checkDead(node);
     return force || term.getCatalog().findDatasetsWithRetiredFiles().isEmpty()
-        ? removeDeadNode(node, force)
+        ? removeDeadNode(node, force, command)
         : new RetiredReplicas(term, replicaSets)
             .removeReplicas(
                 node, createReplicaFilter(node, MIN_REPLICA_COUNT, Permission.COUNT_REPLICA))
-            .thenCompose(_ -> removeDeadNode(node, false));
+            .thenCompose(_ -> removeDeadNode(node, false, command));
   }
 
   private void checkDead(Node node) {
@@ -358,7 +364,8 @@ public final class Replication {
     }
   }
 
-  private CompletableFuture<Void> removeDeadNode(Node node, boolean force) {
+  private CompletableFuture<Void> removeDeadNode(
+      Node node, boolean force, Command.Builder command) {
     checkDead(node);
     long dependentCount =
         countTilesWithFewerReplicas(node, MIN_REPLICA_COUNT, Permission.COUNT_REPLICA);
@@ -372,7 +379,7 @@ public final class Replication {
     BlobCopy copy = node.toCopy();
     return replicaSets
         .scanNode(node, ids -> replicaSets.removeReplicas(copy, ids, force ? 0 : MIN_REPLICA_COUNT))
-        .thenCompose(_ -> membership.removeNode(node));
+        .thenCompose(_ -> membership.removeNode(node, command));
   }
 
   /**
@@ -407,7 +414,12 @@ public final class Replication {
 
   /** See {@link CollectionSwitch#enableCollection}. */
   public CompletableFuture<?> enableCollection(long confirmedTileCount) {
-    return collectionSwitch.enableCollection(confirmedTileCount);
+    return enableCollection(confirmedTileCount, Command.newBuilder());
+  }
+
+  /** Submits the change in {@code command}, which can have the record of its request. */
+  public CompletableFuture<?> enableCollection(long confirmedTileCount, Command.Builder command) {
+    return collectionSwitch.enableCollection(confirmedTileCount, command);
   }
 
   /**

@@ -17,10 +17,11 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
-import java.util.stream.LongStream;
 
 /** Rebuilds the latest catalog that an intact snapshot and the commands after it give. */
 public final class CatalogRebuilder {
@@ -101,29 +102,39 @@ public final class CatalogRebuilder {
 
   private RebuiltCatalog rebuild(boolean isGenerationExplicit) throws IOException {
     sources.forEach(this::readCommands);
-    List<Plan> plans =
-        sources.stream()
-            .flatMap(source -> getFiles(source, true).stream())
-            .distinct()
-            .map(snapshot -> new Plan(snapshot, graph.findPath(snapshot)))
-            .sorted(
-                Comparator.comparingLong(Plan::getEndVersion)
-                    .thenComparingLong(Plan::getEndCount)
-                    .thenComparingLong(plan -> plan.snapshot().commandCount())
-                    .reversed())
-            .toList();
-    for (Plan plan : plans) {
-      for (BackupSource source : sources) {
-        Optional<CatalogState> catalog = readSnapshot(source, plan.snapshot());
-        if (catalog.isPresent()) {
-          replayCommands(catalog.get(), plan.commands());
-          return new RebuiltCatalog(
-              catalog.get(),
-              findLatestKnownVersion(plans.getFirst(), isGenerationExplicit),
-              findAbsentNodes(catalog.get()),
-              damagedFiles);
-        }
+    Queue<Plan> plans =
+        new PriorityQueue<>(
+            Comparator.comparingLong(Plan::getEndVersion)
+                .thenComparingLong(Plan::getEndCount)
+                .thenComparingLong(plan -> plan.snapshot().commandCount())
+                .reversed());
+    sources.stream()
+        .flatMap(source -> getFiles(source, true).stream())
+        .distinct()
+        .forEach(snapshot -> plans.add(new Plan(snapshot, graph.findPath(snapshot))));
+    long maxEndVersion = plans.stream().mapToLong(Plan::getEndVersion).max().orElse(0);
+    List<CatalogPosition> positions = listRecordedPositions(isGenerationExplicit);
+    while (!plans.isEmpty()) {
+      Plan plan = plans.remove();
+      Optional<CatalogState> catalog = readSnapshot(plan.snapshot());
+      if (catalog.isEmpty()) {
+        continue;
       }
+      int matchingCount = replayCommands(catalog.get(), plan);
+      if (matchingCount == plan.commands().size()) {
+        return new RebuiltCatalog(
+            catalog.get(),
+            positions.stream()
+                .mapToLong(CatalogPosition::getVersion)
+                .reduce(Math.max(graph.getMaxVersion(), maxEndVersion), Math::max),
+            positions.stream()
+                .mapToLong(CatalogPosition::getChangeCount)
+                .reduce(graph.getMaxChangeCount(), Math::max),
+            findAbsentNodes(catalog.get()),
+            damagedFiles);
+      }
+      // Another snapshot may give the leader's state. Otherwise the backup is incomplete.
+      plans.add(new Plan(plan.snapshot(), plan.commands().subList(0, matchingCount)));
     }
     throw new KelvinException(
         ErrorCode.DATA_UNAVAILABLE,
@@ -150,6 +161,16 @@ public final class CatalogRebuilder {
     }
   }
 
+  private Optional<CatalogState> readSnapshot(BackupFileName file) {
+    for (BackupSource source : sources) {
+      Optional<CatalogState> catalog = readSnapshot(source, file);
+      if (catalog.isPresent()) {
+        return catalog;
+      }
+    }
+    return Optional.empty();
+  }
+
   private Optional<CatalogState> readSnapshot(BackupSource source, BackupFileName file) {
     if (!source.getFiles().contains(file)) {
       return Optional.empty();
@@ -173,37 +194,42 @@ public final class CatalogRebuilder {
     damagedFiles.add("%s/%s: %s".formatted(source.nodeId(), file, reason));
   }
 
-  private static void replayCommands(CatalogState catalog, List<CommandRecord> records)
-      throws IOException {
-    for (CommandRecord record : records) {
+  /** Returns the number of commands before the first that gives another version than it did. */
+  private int replayCommands(CatalogState catalog, Plan plan) throws IOException {
+    for (int index = 0; index < plan.commands().size(); index++) {
+      CommandRecord record = plan.commands().get(index);
       try {
         catalog.apply(Command.parseFrom(record.getCommand()));
       } catch (KelvinException _) {
         // The coordinators rejected it too, which the version confirms.
       }
       if (catalog.getVersion() != record.getVersion()) {
-        throw new KelvinException(
-            ErrorCode.CORRUPT_DATA,
-            "command %d gives version %d; expected %d. Use the release that wrote the backups"
-                .formatted(record.getCommandCount(), catalog.getVersion(), record.getVersion()));
+        damagedFiles.add(
+            "%s: command %d after it gives version %d; expected %d"
+                .formatted(
+                    plan.snapshot(),
+                    record.getCommandCount(),
+                    catalog.getVersion(),
+                    record.getVersion()));
+        return index;
       }
     }
+    return plan.commands().size();
   }
 
-  /** A later generation that has no snapshot yet can have acknowledged versions too. */
-  private long findLatestKnownVersion(Plan bestPlan, boolean isGenerationExplicit) {
-    LongStream.Builder versions =
-        LongStream.builder().add(graph.getMaxVersion()).add(bestPlan.getEndVersion());
+  /** A later generation that has no snapshot yet can have acknowledged changes too. */
+  private List<CatalogPosition> listRecordedPositions(boolean isGenerationExplicit) {
+    List<CatalogPosition> positions = new ArrayList<>();
     for (BackupSource source : sources) {
       CatalogPosition position = source.listing().getPosition();
       boolean isLater =
           source.listing().getLineage().getEarlierGenerationIdsList().contains(generationId)
               && source.listing().getLineage().getGenerationId() == position.getGenerationId();
       if (position.getGenerationId() == generationId || (isLater && !isGenerationExplicit)) {
-        versions.add(position.getVersion());
+        positions.add(position);
       }
     }
-    return versions.build().max().orElseThrow();
+    return positions;
   }
 
   /**

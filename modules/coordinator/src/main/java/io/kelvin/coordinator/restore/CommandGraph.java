@@ -29,6 +29,13 @@ final class CommandGraph {
     return recordsByState.values().stream().mapToLong(CommandRecord::getVersion).max().orElse(0);
   }
 
+  long getMaxChangeCount() {
+    return recordsByState.values().stream()
+        .mapToLong(CommandRecord::getChangeCount)
+        .max()
+        .orElse(0);
+  }
+
   /** Returns the consecutive commands after {@code snapshot} that reach the highest version. */
   List<CommandRecord> findPath(BackupFileName snapshot) {
     State start = new State(snapshot.commandCount(), snapshot.id());

@@ -1,8 +1,7 @@
 package io.kelvin.coordinator.restore;
 
 import io.kelvin.catalog.CatalogState;
-import io.kelvin.coordinator.term.LeaderOptions;
-import io.kelvin.protocol.proto.NodeRole;
+import io.kelvin.coordinator.backup.CatalogBackups;
 import java.util.List;
 import java.util.Optional;
 
@@ -10,12 +9,14 @@ import java.util.Optional;
  * A catalog that was rebuilt from storage nodes, and the evidence of what it lacks.
  *
  * @param latestKnownVersion the highest version that a storage node has recorded
+ * @param latestKnownChangeCount the same for {@code CatalogPosition.change_count}
  * @param absentNodeIds the catalog's storage nodes whose files were not read
  * @param damagedFiles each as {@code NODE_ID/NAME: REASON}
  */
 public record RebuiltCatalog(
     CatalogState catalog,
     long latestKnownVersion,
+    long latestKnownChangeCount,
     List<String> absentNodeIds,
     List<String> damagedFiles) {
 
@@ -32,14 +33,14 @@ public record RebuiltCatalog(
                   absence,
                   damagedFiles.isEmpty() ? "" : "; damaged: " + damagedFiles));
     }
-    long storageCount =
-        catalog.getNodes().stream()
-            .filter(node -> node.getInfo().getRole() == NodeRole.NODE_ROLE_STORAGE)
-            .count();
-    // One of two nodes takes the changes alone whenever the other is down.
-    int copyCount =
-        storageCount > LeaderOptions.MIN_REPLICA_COUNT ? LeaderOptions.MIN_REPLICA_COUNT : 1;
-    return absentNodeIds.size() < copyCount
+    long missingChangeCount = latestKnownChangeCount - catalog.getPosition().getChangeCount();
+    if (missingChangeCount > 0) {
+      return Optional.of(
+          "the backups end at version %d, and lack %d later changes of users, nodes, layouts or retention%s"
+              .formatted(catalog.getVersion(), missingChangeCount, absence));
+    }
+    return absentNodeIds.isEmpty()
+            || absentNodeIds.size() < CatalogBackups.getRequiredNodeCount(catalog)
         ? Optional.empty()
         : Optional.of(
             "the backups end at version %d, but later changes may exist%s"

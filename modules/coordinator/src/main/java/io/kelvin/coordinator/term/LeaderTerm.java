@@ -127,6 +127,13 @@ public final class LeaderTerm {
     backupProgress = progress;
   }
 
+  /** See {@link ReplicatedLog#publishDigests}. */
+  public void publishDigests() {
+    if (!hasEnded && haltReason == null) {
+      environment.log().publishDigests();
+    }
+  }
+
   /** Returns a fence above all earlier ones; the request that carries it must be sent at once. */
   public Fence createFence() {
     return Fence.newBuilder()
