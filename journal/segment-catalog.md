@@ -24,7 +24,7 @@ All were weighed by reasoning, and [measured at full size](#ten-million-tiles) o
 | A query's layout version | The catalog's version at its acceptance | Changes with every upload, so a recomputation would hardly ever have the layout of its result |
 | | **The version of the dataset's latest swap** | Chosen. It is 0 without compaction, and a long query holds back only its own dataset |
 | A lost segment's file is ingested again | The tile gets a file of its own again | Heals old snapshots too. But the row needs a second blob id, and each exclusion a layout version |
-| | **A new version of the tile** | Chosen. That path exists for tiles without a replica. Old snapshots and their retained results stay unreadable |
+| | **A new version of the tile** | Chosen. That path exists for tiles without a replica. Old snapshots and their retained results stay unreadable. [Moves](tile-moves.md) have replaced it |
 | A segment with a base | Listed twice, for the old and the new members | The first design. A replacement driver's pages would depend on whether a base is offered |
 | | **Listed once, with two flags** | Chosen |
 
@@ -95,7 +95,6 @@ With 7 million segments a start exceeds 60 s on this machine. The next step woul
 
 ## Not done
 
-- A file that is quarantined on every node is not searched after a restore, although parity might repair it.
 - An upload's comparison pins no layout. If a release overtakes it, the client retries.
 - A selection still visits the rows of compacted tiles, for that hash. Its cost follows the tiles, and only the pages follow the segments.
 - Each end of a member copies the end versions of its segments, so deleting all n members of a segment takes n² steps.

@@ -138,3 +138,23 @@ def corrupt_both_replicas(testbed: Testbed) -> None:
     assert wait_until(lambda: _has_two_original_copies(testbed, {paths[0].name: original}), RECOVERY_TIMEOUT_SECONDS)
     assert cluster.get_status()["damaged_tile_count"] == 0
     assert wait_until(lambda: not _list_files(testbed, "corrupt"), RECOVERY_TIMEOUT_SECONDS)
+
+
+@register_uncached_scenario
+def lose_block_on_full_disks(testbed: Testbed) -> None:
+    """No partial file fits. The loss is reported all the same, and an ingest restores the tile once there is space."""
+    session, cluster = testbed.session, testbed.cluster
+    with testbed.record_fault("no_intact_replica", is_tolerated=False):
+        paths = find_replica_files(testbed)
+        for node in cluster.get_nodes("storage"):
+            node.set_disk_full(True)
+        for path in paths:
+            length = path.stat().st_size
+            with path.open("r+b") as file:
+                os.pwrite(file.fileno(), bytes(length // 4), length // 2)
+        assert_error(session.run_query_command("coarse", "auto"), ["data_unavailable"], "damaged on every replica")
+        assert cluster.get_status()["damaged_tile_count"] == 1
+        for node in cluster.get_nodes("storage"):
+            node.set_disk_full(False)
+        assert wait_until(lambda: "version" in session.put_tile("base-0", 0), RECOVERY_TIMEOUT_SECONDS)
+    assert wait_until(lambda: not _list_files(testbed, "corrupt"), RECOVERY_TIMEOUT_SECONDS)

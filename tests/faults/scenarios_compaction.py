@@ -154,6 +154,25 @@ def lose_segment_before_release(testbed: Testbed) -> None:
     assert "digests" in testbed.session.run_query()
 
 
+@register_compaction_scenario
+def lose_segments_under_queries(testbed: Testbed) -> None:
+    """Queries that were accepted before the loss of every new segment continue on its inputs."""
+    session = testbed.session
+    _set_backup_disks_full(testbed, True)
+    assert "error" not in session.compact_dataset()
+    copies = _list_copies(testbed)
+    with testbed.record_fault("lost_new_segments", is_tolerated=True):
+        for name in _list_segment_names(testbed):
+            for path in copies[name]:
+                os.truncate(path, 0)  # a node may still have the file open
+                path.unlink()
+        submits = [session.submit_query("medium", "partitioned"), session.submit_query("coarse", "auto")]
+        for submit in submits:
+            assert "digests" in session.fetch_outcome(submit)
+            session.release_query(submit["query_id"])
+    _set_backup_disks_full(testbed, False)
+
+
 def _kill_nodes_during_adoption(testbed: Testbed) -> None:
     """Start the coordinators, and kill the leader and a storage node at three times after an election."""
     cluster = testbed.cluster

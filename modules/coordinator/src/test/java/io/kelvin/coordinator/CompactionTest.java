@@ -39,6 +39,7 @@ final class CompactionTest {
 
   private TestCluster cluster;
   private FakeCompactor compactor;
+  private int featureLevel = FeatureLevels.SEGMENTS;
   private int tileCount;
 
   @AfterEach
@@ -134,6 +135,22 @@ final class CompactionTest {
     assertEquals(4, getLayout().getRetiredFileCount());
 
     cluster.loop.runUntil(() -> getLayout().getRetiredFileCount() == 0, 60_000);
+    assertFalse(listSegmentIds().contains(lostId));
+    assertOnlyRecordedFilesAreStored();
+  }
+
+  @Test
+  void compactsTheTilesOfALostSegmentAgainAfterTheirMove() {
+    featureLevel = FeatureLevels.TILE_MOVES;
+    startCluster(false, AMPLE_SPACE_BYTES, 4);
+    long lostId;
+    try (LayoutPins.Pin _ = cluster.getLeader().term().getLayoutPins().pinLayout(DATASET)) {
+      compactDataset();
+      lostId = listSegmentIds().getFirst();
+      loseCopies(lostId, 2);
+    }
+    cluster.loop.runFor(20_000);
+    assertEquals(0, getLayout().getUncompactedTileCount());
     assertFalse(listSegmentIds().contains(lostId));
     assertOnlyRecordedFilesAreStored();
   }
@@ -444,9 +461,7 @@ final class CompactionTest {
             QUIET_MILLIS,
             MAX_DELAY_MILLIS,
             spareBytes);
-    cluster =
-        new TestCluster(
-            4, 2, 2, 1, TestCluster.REPAIR_GRACE_MILLIS, FeatureLevels.SEGMENTS, options);
+    cluster = new TestCluster(4, 2, 2, 1, TestCluster.REPAIR_GRACE_MILLIS, featureLevel, options);
     compactor = new FakeCompactor(cluster);
     ingestTiles(tileCount);
   }

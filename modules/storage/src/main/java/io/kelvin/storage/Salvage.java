@@ -42,6 +42,7 @@ final class Salvage {
   private SalvageBlobRequest request;
   private boolean hasUnreachableSource;
   private long lostBytes;
+  private boolean isUnwritten;
 
   /** Whether the assembled blob differs from the first source. */
   private boolean hasChanges;
@@ -61,6 +62,7 @@ final class Salvage {
                 SalvageBlobResponse.newBuilder()
                     .setCopy(context.self())
                     .setLostBytes(lostBytes)
+                    .setIsUnwritten(isUnwritten)
                     .setHasUnreachableSource(
                         hasUnreachableSource
                             || sources.stream().anyMatch(SalvageSource::isUnreadable))
@@ -105,7 +107,11 @@ final class Salvage {
   private CompletableFuture<Void> recoverIndex() {
     return tryAssembleBlob()
         .thenCompose(
-            hasIndex -> hasIndex ? CompletableFuture.completedFuture(null) : preserveFile());
+            hasIndex ->
+                hasIndex
+                    ? CompletableFuture.completedFuture(null)
+                    : preserveFile()
+                        .exceptionallyCompose(failure -> countLostBytes(failure, null)));
   }
 
   /**
@@ -191,7 +197,25 @@ final class Salvage {
               hasChanges = outcome == Outcome.RECOVERED;
               return isLost(outcome)
                   ? CompletableFuture.completedFuture(false)
-                  : assembleBlob(index.getBytes()).thenApply(_ -> true);
+                  : assembleBlob(index.getBytes())
+                      .exceptionallyCompose(failure -> countLostBytes(failure, index.getBytes()))
+                      .thenApply(_ -> true);
+            });
+  }
+
+  /** Rethrows {@code failure} unless the disk is full, and a pass without writes finds a loss. */
+  private CompletableFuture<Void> countLostBytes(Throwable failure, @Nullable ByteBuffer index) {
+    KelvinException error = KelvinException.from(failure);
+    if (error.getCode() != ErrorCode.DISK_FULL || !request.getAllowsUnwritten()) {
+      throw error;
+    }
+    isUnwritten = true;
+    return (index == null ? CompletableFuture.completedFuture(null) : recoverBlocks(index, null))
+        .thenRun(
+            () -> {
+              if (lostBytes == 0) {
+                throw error;
+              }
             });
   }
 

@@ -44,6 +44,11 @@ public final class Compaction {
             new TaskSlots(term, membership, admission),
             new SpaceBudget(term, replication.getSegmentPlacement()),
             new VersionClock(term));
+    replication.setUndoListener(
+        (dataset, swapVersion) ->
+            term.logFailure(
+                getCompactor(dataset).requestCompaction(swapVersion),
+                "compacting the inputs of a lost segment of dataset " + dataset));
     term.schedulePeriodic(TICK_MILLIS, this::advanceCompactors);
     term.schedulePeriodic(REBUILD_INTERVAL_MILLIS, this::rebuildLostSegments);
   }
@@ -133,7 +138,7 @@ public final class Compaction {
   }
 
   private void handleLostSegments(String dataset) {
-    // From that level on, the tiles move back to the inputs, which an ordinary pass then compacts.
+    // From that level on, the tiles move back to the inputs, which a request then compacts.
     if (term.getCatalog().getFeatureLevel() < FeatureLevels.TILE_MOVES) {
       getCompactor(dataset).rebuildLostSegments();
     }

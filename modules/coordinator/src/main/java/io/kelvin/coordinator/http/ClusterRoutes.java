@@ -91,8 +91,7 @@ final class ClusterRoutes {
     leader.membership().getNodes().forEach(node -> nodes.add(describeNode(leader, node)));
     Catalog catalog = leader.term().getCatalog();
     CatalogBackups.Status backups = leader.backups().getStatus();
-    List<BlockRepair.DamagedTile> damagedTiles =
-        leader.replication().getBlockRepair().listDamagedTiles();
+    BlockRepair blockRepair = leader.replication().getBlockRepair();
     ReplicaCensus census = leader.replication().getReplicaSets().takeCensus();
     FileLayout files = leader.compaction().sumFileLayouts();
     return Json.createObject(
@@ -107,10 +106,9 @@ final class ClusterRoutes {
         "uncompacted_tile_count", files.getUncompactedTileCount(),
         "uncompacted_bytes", files.getUncompactedBytes(),
         "segment_count", files.getSegmentCount(),
-        "damaged_tile_count", damagedTiles.size(),
+        "damaged_tile_count", blockRepair.countDamagedTiles(),
         "damaged_tiles",
-            damagedTiles.stream()
-                .limit(MAX_DAMAGED_TILE_COUNT)
+            blockRepair.listDamagedTiles(MAX_DAMAGED_TILE_COUNT).stream()
                 .map(ClusterRoutes::describeDamagedTile)
                 .toList(),
         "under_replicated_result_count", leader.replication().countUnderReplicatedResults(),

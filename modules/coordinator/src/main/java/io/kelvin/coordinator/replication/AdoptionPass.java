@@ -86,6 +86,9 @@ final class AdoptionPass {
   /** The released files of retained tiles that a node still has. */
   private final Deque<StoredFile> releasedFiles = new ArrayDeque<>();
 
+  /** By dataset, the latest swap whose tiles have returned to its inputs. */
+  private final Map<String, Long> undoneVersionsByDataset = new TreeMap<>();
+
   private boolean hasCompactedTile;
   private boolean hasMovedTiles;
   private @Nullable Throwable firstFailure;
@@ -132,6 +135,10 @@ final class AdoptionPass {
 
   boolean hasMovedTiles() {
     return hasMovedTiles;
+  }
+
+  Map<String, Long> getUndoneVersionsByDataset() {
+    return undoneVersionsByDataset;
   }
 
   private CompletableFuture<?> deferFailure(CompletableFuture<?> step) {
@@ -358,10 +365,28 @@ final class AdoptionPass {
     if (moves.getMovesCount() == 0) {
       return CompletableFuture.completedFuture(null);
     }
+    recordUndoneSwaps(moves);
     Command.Builder command = Command.newBuilder();
     return deferFailure(
         term.submit(usesMoveCommand ? command.setMoveTiles(moves) : command.setAdoptSegments(moves))
             .thenRun(() -> recordMoves(moves.getDataset(), moves.getMovesCount())));
+  }
+
+  private void recordUndoneSwaps(AdoptSegments moves) {
+    Set<Long> targetIds = new HashSet<>();
+    for (AdoptSegments.Move move : moves.getMovesList()) {
+      targetIds.addAll(move.getSegmentBlobIdsList());
+      catalog
+          .findTileByVersion(moves.getDataset(), move.getMemberVersion())
+          .filter(_ -> move.getSegmentBlobIdsCount() == 0)
+          .ifPresent(tile -> targetIds.add(tile.getBlobId()));
+    }
+    if (catalog.isCollectionEnabled()) {
+      catalog.listUnreleasedSwaps(moves.getDataset()).stream()
+          .filter(swap -> swap.inputBlobIds().stream().anyMatch(targetIds::contains))
+          .forEach(
+              swap -> undoneVersionsByDataset.merge(moves.getDataset(), swap.version(), Math::max));
+    }
   }
 
   private CompletableFuture<?> restoreFile(StoredFile file) {

@@ -96,6 +96,7 @@ final class BlobClient {
             .setFence(term.createFence())
             .setLength(tile.getLength())
             .setIndexLength(tile.getIndexLength())
+            .setAllowsUnwritten(true)
             .build();
     return term.call(
         target.getAddress(),

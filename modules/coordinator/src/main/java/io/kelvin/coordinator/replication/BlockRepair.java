@@ -10,6 +10,7 @@ import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.proto.BlobCopy;
 import io.kelvin.protocol.proto.SalvageBlobResponse;
+import io.kelvin.protocol.proto.SegmentRecord;
 import io.kelvin.protocol.proto.TileLocation;
 import io.kelvin.protocol.proto.TileRecord;
 import java.util.ArrayList;
@@ -23,6 +24,7 @@ import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -49,7 +51,7 @@ public final class BlockRepair {
   /** The same, for a tile that a query reads. */
   private static final long READ_VERIFICATION_INTERVAL_MILLIS = 60_000;
 
-  /** A tile of which {@code lostBytes} are intact in no file. */
+  /** A tile of which, or of whose segment, {@code lostBytes} are intact in no file. */
   public record DamagedTile(TileRecord tile, long lostBytes, List<Node> holders) {}
 
   /** What the outcome of a round depends on. */
@@ -88,17 +90,61 @@ public final class BlockRepair {
     files = new DamagedFiles(term, membership, inventory, blobs);
   }
 
-  /** Returns the live tiles that have lost blocks. Ingesting their files again restores them. */
-  public List<DamagedTile> listDamagedTiles() {
-    return rounds.values().stream()
-        .filter(round -> round.lostBytes > 0)
+  /**
+   * Returns up to {@code limit} live tiles whose files have lost blocks. Ingesting their files
+   * again restores them.
+   */
+  public List<DamagedTile> listDamagedTiles(int limit) {
+    VersionSet listedVersions = new VersionSet();
+    return streamLossyRounds()
         .flatMap(
             round ->
-                findUnavailableTile(round.tile.getBlobId())
-                    .filter(tile -> tile.getEndVersion() == 0)
-                    .map(tile -> new DamagedTile(tile, round.lostBytes, round.getLiveHolders()))
-                    .stream())
+                streamLiveVersions(round.tile.getBlobId())
+                    .filter(listedVersions::addVersion)
+                    .flatMap(
+                        version ->
+                            term
+                                .getCatalog()
+                                .findTileByVersion(round.tile.getDataset(), version)
+                                .stream())
+                    .map(tile -> new DamagedTile(tile, round.lostBytes, round.getLiveHolders())))
+        .limit(limit)
         .toList();
+  }
+
+  public long countDamagedTiles() {
+    VersionSet countedVersions = new VersionSet();
+    return streamLossyRounds()
+        .flatMap(round -> streamLiveVersions(round.tile.getBlobId()))
+        .filter(countedVersions::addVersion)
+        .count();
+  }
+
+  private Stream<Round> streamLossyRounds() {
+    return rounds.values().stream().filter(round -> round.lostBytes > 0);
+  }
+
+  /** Returns the versions of the live tiles that need the file, if that has no live replica. */
+  private Stream<Long> streamLiveVersions(long blobId) {
+    return findUnavailableTile(blobId).stream()
+        .flatMap(
+            file ->
+                term.getCatalog()
+                    .findSegment(blobId)
+                    .map(BlockRepair::streamLiveMembers)
+                    .orElseGet(
+                        () ->
+                            Stream.of(file.getVersion())
+                                .filter(_ -> file.getEndVersion() == 0 && !file.getIsCompacted())));
+  }
+
+  private static Stream<Long> streamLiveMembers(SegmentRecord segment) {
+    return IntStream.range(0, segment.getMemberEndVersionsCount())
+        .filter(
+            index ->
+                segment.getRetiredVersion() == 0
+                    && segment.getMemberEndVersions(index) == Long.MAX_VALUE)
+        .mapToObj(segment.getContent()::getMemberVersions);
   }
 
   void recordLostTiles(String nodeId) {
@@ -134,7 +180,7 @@ public final class BlockRepair {
     }
     Round round = rounds.get(blobId);
     List<Node> holders = round == null ? List.of() : round.getLiveHolders();
-    if (round != null && !holders.isEmpty()) {
+    if (round != null && (!holders.isEmpty() || round.hasFullTarget)) {
       location
           .setLostBytes(round.lostBytes)
           .setIsLossConfirmed(!isDue && !round.isInconclusive && !mayNodeReturn());
@@ -272,6 +318,9 @@ public final class BlockRepair {
     /** Whether a source was unreachable or absent, or the targets recovered different blocks. */
     private boolean isInconclusive;
 
+    /** Whether a target has counted the lost bytes, and had no space for a partial file. */
+    private boolean hasFullTarget;
+
     private boolean hasReadError;
     private long endMillis;
 
@@ -363,6 +412,11 @@ public final class BlockRepair {
       }
       isInconclusive |= response.getHasUnreachableSource();
       hasReadError |= response.getHasReadError();
+      if (response.getIsUnwritten()) {
+        hasFullTarget = true;
+        failedTargets.add(target);
+        return salvageOnNextTarget();
+      }
       partialHolders.add(target);
       files.addFile(target, tile.getBlobId(), tile.getLength());
       inputs.holders().add(target);

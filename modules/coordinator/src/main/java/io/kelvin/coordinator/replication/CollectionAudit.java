@@ -40,8 +40,7 @@ final class CollectionAudit {
     private TileRecord firstTile = TileRecord.getDefaultInstance();
 
     private void addTile(String dataset, long version) {
-      if (!versions.containsVersion(version)) {
-        versions.addVersion(version);
+      if (versions.addVersion(version)) {
         countsByDataset.merge(dataset, 1L, Long::sum);
       }
     }
@@ -237,10 +236,9 @@ final class CollectionAudit {
   }
 
   private void checkTile(TileRecord tile) {
-    if (checkedVersions.containsVersion(tile.getVersion())) {
+    if (!checkedVersions.addVersion(tile.getVersion())) {
       return;
     }
-    checkedVersions.addVersion(tile.getVersion());
     int replicaCount =
         replicaSets.getReplicas(replicaSets.findLeastReplicatedFile(tile), Permission.READ).size();
     if (replicaCount == 0) {

@@ -25,6 +25,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
@@ -61,6 +62,7 @@ public final class Replication {
   private final ResultRepair resultRepair;
   private final ResultEviction resultEviction;
   private final ResultCollector resultCollector;
+  private final SegmentAdoption adoption;
   private final CollectionSwitch collectionSwitch;
   private long checkedMembersVersion;
   private int checkedReturningCount;
@@ -107,14 +109,9 @@ public final class Replication {
     rebalancer = new Rebalancer(term, membership, placement, replicaSets, copier);
     resultRepair = new ResultRepair(term, membership, placement, blobs, resultEviction);
     resultCollector = new ResultCollector(term, membership, blobs);
+    adoption = new SegmentAdoption(term, membership, replicaSets, blobs, copier);
     collectionSwitch =
-        new CollectionSwitch(
-            term,
-            membership,
-            replicaSets,
-            blobIds,
-            blobs,
-            new SegmentAdoption(term, membership, replicaSets, blobs, copier));
+        new CollectionSwitch(term, membership, replicaSets, blobIds, blobs, adoption);
     Collector collector = new Collector(term, blobIds, deletionGuard, resultCollector);
     term.schedulePeriodic(Collector.INTERVAL_MILLIS, collector::collectGarbage);
     term.schedulePeriodic(CHECK_INTERVAL_MILLIS, this::checkReplicas);
@@ -126,6 +123,11 @@ public final class Replication {
       BiPredicate<Long, SliceResult> tryRecompute, LongPredicate isRecomputing) {
     resultEviction.setRecomputationTest(isRecomputing);
     resultRepair.start(tryRecompute, isRecomputing);
+  }
+
+  /** See {@link SegmentAdoption#setUndoListener}. */
+  public void setUndoListener(BiConsumer<String, Long> listener) {
+    adoption.setUndoListener(listener);
   }
 
   public void requestResultRepair() {

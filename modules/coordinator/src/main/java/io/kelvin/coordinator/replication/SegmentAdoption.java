@@ -10,6 +10,7 @@ import io.kelvin.protocol.FeatureLevels;
 import io.kelvin.protocol.proto.BlobCopy;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 
 /**
  * Decides when an {@link AdoptionPass} runs. From a restore until collection is enabled, it is for
@@ -31,6 +32,7 @@ final class SegmentAdoption {
   private final TileCopier copier;
   private CompletableFuture<Void> pass = CompletableFuture.completedFuture(null);
   private List<BlobCopy> passNodes = List.of();
+  private BiConsumer<String, Long> undoListener = (_, _) -> {};
   private long fileCount;
   private int failureCount;
   private long nextPassMillis = Long.MIN_VALUE;
@@ -47,6 +49,11 @@ final class SegmentAdoption {
     this.blobs = blobs;
     this.copier = copier;
     term.schedulePeriodic(CHECK_INTERVAL_MILLIS, this::checkTiles);
+  }
+
+  /** {@code listener} gets the dataset and version of a swap whose tiles are back in its inputs. */
+  void setUndoListener(BiConsumer<String, Long> listener) {
+    undoListener = listener;
   }
 
   /** Completes once a pass has ended that began after this call. */
@@ -106,12 +113,13 @@ final class SegmentAdoption {
     pass =
         started
             .moveTiles(selectTiles())
-            .whenComplete((_, failure) -> scheduleNextPass(started, startMillis, failure != null));
+            .whenComplete((_, failure) -> finishPass(started, startMillis, failure != null));
     term.logFailure(pass, "the search for other files of the tiles that lack replicas");
     return pass;
   }
 
-  private void scheduleNextPass(AdoptionPass ended, long startMillis, boolean hasFailed) {
+  private void finishPass(AdoptionPass ended, long startMillis, boolean hasFailed) {
+    ended.getUndoneVersionsByDataset().forEach(undoListener);
     failureCount = hasFailed ? failureCount + 1 : 0;
     long delayMillis =
         hasFailed

@@ -14,8 +14,11 @@ final class VersionSet {
     return pages.isEmpty();
   }
 
-  void addVersion(long version) {
+  /** Returns false if the set already has {@code version}. */
+  boolean addVersion(long version) {
+    boolean isNew = !containsVersion(version);
     pages.computeIfAbsent(version / PAGE_LENGTH, _ -> new BitSet()).set(getBitIndex(version));
+    return isNew;
   }
 
   boolean containsVersion(long version) {

@@ -266,7 +266,7 @@ class BlockRepairTest {
   }
 
   private List<BlockRepair.DamagedTile> listDamagedTiles() {
-    return getLeader().replication().getBlockRepair().listDamagedTiles();
+    return getLeader().replication().getBlockRepair().listDamagedTiles(Integer.MAX_VALUE);
   }
 
   private Node getMember(SimulatedDataNode node) {
