@@ -6,7 +6,7 @@ import secrets
 import shutil
 import signal
 import subprocess
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from functools import cached_property
 from pathlib import Path
@@ -15,6 +15,7 @@ from clusters.base import select_distribution
 from clusters.network import HTTP_PORT, NODE_PORT, Network, run_tool
 from clusters.nodes import Node, ProcessCluster
 from clusters.waiting import wait_until
+from kelvin.errors import RefusedError
 from kelvin.transport import JsonObject, Retry, Transport
 
 RECOVERY_TIMEOUT_SECONDS = 90
@@ -144,6 +145,15 @@ class IsolatedCluster(ProcessCluster[IsolatedNode]):
     def set_draining(self, node: IsolatedNode, is_draining: bool) -> None:
         path = f"/v1/cluster/nodes/{node.id}/drain"
         self.transport.request("PUT" if is_draining else "DELETE", path, retry=Retry(RECOVERY_TIMEOUT_SECONDS))
+
+    @contextlib.contextmanager
+    def announce_maintenance(self, node: IsolatedNode) -> Iterator[None]:
+        """The node is in maintenance during the with block, unless that is refused for a tile without another copy."""
+        path = f"/v1/cluster/nodes/{node.id}/maintenance"
+        with contextlib.suppress(RefusedError):
+            self.transport.request("PUT", f"{path}?seconds=600", retry=Retry(RECOVERY_TIMEOUT_SECONDS))
+        yield
+        self.transport.request("DELETE", path, retry=Retry(RECOVERY_TIMEOUT_SECONDS))
 
     def list_packs(self) -> list[Path]:
         return [path for node in self.nodes.values() for path in node.list_files("results")]

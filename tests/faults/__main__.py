@@ -19,6 +19,7 @@ from clusters.waiting import wait_until
 
 from faults import load, model, reuse_load
 from faults.checker import Checker
+from faults.coverage import list_missing_mechanisms
 from faults.history import History, get_time, read_history
 from faults.injector import SHORT_DURATIONS_SECONDS, Injector
 from faults.scenarios import SCENARIO_OPTIONS, SCENARIOS
@@ -55,10 +56,11 @@ def create_parser() -> argparse.ArgumentParser:
     random_parser.add_argument("--tls", action="store_true", help="use TLS for HTTP and between the nodes")
     random_parser.add_argument("--no-cache", action="store_true", help="disable the disk caches and the kept states")
     random_parser.add_argument("--no-compact", action="store_true", help="do not compact the dataset continuously")
+    random_parser.add_argument("--defaults", action="store_true", help="use the default outage timeout and segments")
     random_parser.add_argument(
         "--fault-seconds", type=float, nargs="+", default=SHORT_DURATIONS_SECONDS, help="the fault durations to draw"
     )
-    reuse_parser.add_argument("--memory", type=int, default=64, help="each compute node's, in MiB")
+    reuse_parser.add_argument("--memory", type=int, default=256, help="each compute node's, in MiB")
     scenario_parser.add_argument("names", nargs="*", help=f"by default all of {', '.join(SCENARIOS)}")
     scenario_parser.add_argument("--jobs", type=int, default=1, help="scenarios at a time")
     scenario_parser.add_argument("--segments", action="store_true", help="compact the base tiles first")
@@ -95,29 +97,42 @@ def wait_for_first_compaction(history: History) -> None:
         history.record_failure("completeness", "no compaction has ended during the faults")
 
 
+def check_coverage(testbed: Testbed, required_names: list[str]) -> None:
+    events = read_history(testbed.cluster.directory / "history.jsonl")
+    if missing_names := list_missing_mechanisms(events, required_names):
+        testbed.history.record_failure("completeness", f"no fault has overlapped any of {missing_names}")
+
+
 def run_random_faults(
     directory: Path, seconds: float, seed: int, dataset_name: str, options: Options, durations_seconds: list[float]
 ) -> None:
     testbed = Testbed(directory, options)
     load.ingest_extra_tiles(testbed.target, dataset_name)
-    injector = Injector(testbed.cluster, testbed.history, seed, durations_seconds)
+    injector = Injector(testbed.cluster, testbed.history, seed, durations_seconds, options.uses_defaults)
     with load.run_load(testbed.target, seed, dataset_name=dataset_name), injector.inject_faults():
         wait_until(lambda: testbed.history.failure_count, seconds)
         if options.is_compacted:
             wait_for_first_compaction(testbed.history)
     testbed.record_final_state(injector.find_corrupt_files)
+    check_coverage(testbed, ["swap"] * options.is_compacted + ["cache_hit"] * options.uses_cache)
 
 
 def run_reuse_faults(directory: Path, seconds: float, seed: int, memory_bytes: int) -> None:
     """Run reuse_load under random faults, for half of seconds before a restore and half after it."""
-    testbed = Testbed(directory, Options(memory_bytes=memory_bytes, workload="reuse"))
+    testbed = Testbed(
+        directory, Options(memory_bytes=memory_bytes, workload="reuse", is_compacted=True, uses_defaults=True)
+    )
     for phase in (0, 1):
-        injector = Injector(testbed.cluster, testbed.history, 2 * seed + phase, SHORT_DURATIONS_SECONDS)
+        injector = Injector(
+            testbed.cluster, testbed.history, 2 * seed + phase, SHORT_DURATIONS_SECONDS, uses_maintenance=True
+        )
         with reuse_load.run_load(testbed.target, f"{seed}-{phase}"), injector.inject_faults():
             wait_until(lambda: testbed.history.failure_count, seconds / 2)
+            wait_for_first_compaction(testbed.history)
         if phase == 0:
             reuse_load.restore_older_catalog(testbed, injector)
     testbed.record_final_state(injector.find_corrupt_files)
+    check_coverage(testbed, ["swap", "cache_hit", "kept_state", "restore"])
 
 
 def run_remote_load(arguments: argparse.Namespace) -> None:
@@ -175,6 +190,7 @@ def run_command(arguments: argparse.Namespace) -> bool:
             uses_tls=arguments.tls,
             uses_cache=not arguments.no_cache,
             is_compacted=not arguments.no_compact,
+            uses_defaults=arguments.defaults,
         )
         run_random_faults(
             directory, arguments.seconds, arguments.seed, arguments.dataset, options, arguments.fault_seconds

@@ -57,8 +57,14 @@ class Injector:
     """Runs one sequence of faults per role. Each waits until its node has recovered from the last."""
 
     def __init__(
-        self, cluster: IsolatedCluster, history: History, seed: int, durations_seconds: Sequence[float]
+        self,
+        cluster: IsolatedCluster,
+        history: History,
+        seed: int,
+        durations_seconds: Sequence[float],
+        uses_maintenance: bool = False,
     ) -> None:
+        self._data_node_kinds = _DATA_NODE_KINDS + (("maintenance",) if uses_maintenance else ())
         self._cluster = cluster
         self._history = history
         self._seed = seed
@@ -83,7 +89,9 @@ class Injector:
         while not stop.wait(random.uniform(0, 1)):
             for node in self._cluster.get_nodes(role):
                 node.check_process()
-            kind = random.choice(_DAMAGE_KINDS + _OTHER_KINDS + (_DATA_NODE_KINDS if role != "coordinator" else ()))
+            kind = random.choice(
+                _DAMAGE_KINDS + _OTHER_KINDS + (self._data_node_kinds if role != "coordinator" else ())
+            )
             with contextlib.ExitStack() as stack:
                 if kind in _DAMAGE_KINDS and role != "coordinator":
                     if not self._damage_lock.acquire(blocking=False):
@@ -157,6 +165,11 @@ class Injector:
             self._cluster.set_draining(node, True)
             yield []
             self._cluster.set_draining(node, False)
+        elif kind == "maintenance":
+            with self._cluster.announce_maintenance(node):
+                node.kill_process()
+                yield []
+                self._cluster.start_node(node)
         elif kind == "lost_packs":
             self._cluster.destroy_packs()
             yield []

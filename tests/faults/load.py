@@ -87,11 +87,11 @@ def run_load(
     if dataset_name == "large":
         functions.append(functools.partial(_run_bursts, Session(target, Random(f"{seed} burst"))))
     if target.is_compacted:
-        functions.append(functools.partial(_run_compactions, Session(target, Random(f"{seed} compaction"))))
+        functions.append(functools.partial(run_compactions, Session(target, Random(f"{seed} compaction"))))
     return run_threads(target.history, functions + [writer.run_writes for writer in writers])
 
 
-def _run_compactions(session: Session, stop: threading.Event) -> None:
+def run_compactions(session: Session, stop: threading.Event) -> None:
     while not stop.wait(_WRITE_INTERVAL_SECONDS):
         session.compact_dataset()
 

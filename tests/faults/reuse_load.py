@@ -11,9 +11,10 @@ from random import Random
 from clusters.waiting import wait_until
 
 from faults import load, model, reuse_model
-from faults.history import Event, History
+from faults.history import Event, History, get_time
 from faults.injector import Injector
-from faults.scenarios_restores import download_backup, restore_backup
+from faults.scenarios_compaction import kill_nodes_during_adoption
+from faults.scenarios_restores import download_backup, enable_collection, restart_from_backup
 from faults.session import Session, Target
 from faults.testbed import Testbed
 from kelvin.errors import ConflictError
@@ -27,11 +28,16 @@ def run_load(target: Target, seed: str) -> contextlib.AbstractContextManager[Non
     """Run the load during a with block. seed is also a part of the ids of new tiles."""
     sessions = [Session(target, Random(f"{seed} query {index}")) for index in range(_QUERY_CLIENT_COUNT)]
     writer = functools.partial(_run_writes, Session(target, Random(f"{seed} write")), seed)
-    return load.run_threads(target.history, [writer, *(functools.partial(_run_queries, one) for one in sessions)])
+    compactor = functools.partial(load.run_compactions, Session(target, Random(f"{seed} compaction")))
+    readers = [functools.partial(_run_queries, session) for session in sessions]
+    return load.run_threads(target.history, [writer, compactor, *readers])
 
 
 def restore_older_catalog(testbed: Testbed, injector: Injector) -> None:
-    """Restore a backup that lacks some tiles, after every family has kept a state that includes them."""
+    """Restore a backup that lacks some tiles, after a swap and every family's kept state have included them.
+
+    Leaders and storage nodes are killed while the restored catalog searches for the segments.
+    """
     assert wait_until(injector.has_full_redundancy, load.RELEASE_TIMEOUT_SECONDS)
     backup = download_backup(testbed)
     # The restore undoes these writes, so they and their queries stay out of the checked history.
@@ -44,8 +50,16 @@ def restore_older_catalog(testbed: Testbed, injector: Injector) -> None:
         submit = session.submit_custom_query(query)
         assert "digests" in session.fetch_outcome(submit)
         session.release_query(submit["query_id"])
+    assert "error" not in session.compact_dataset()
+
+    def kill_nodes() -> None:
+        start = get_time()
+        kill_nodes_during_adoption(testbed)
+        testbed.history.record_event("fault", start, kind="kill", is_tolerated=True)
+
+    restart_from_backup(testbed, backup, kill_nodes)
     try:
-        restore_backup(testbed, backup, _LOST_TILE_COUNT)
+        enable_collection(testbed, _LOST_TILE_COUNT)
     except ConflictError as error:  # faults also leave files that were never committed, or whose deletion was undone
         (parameter,) = re.findall(r"delete_tile_count=\d+", str(error))
         testbed.cluster.transport.request("PUT", f"/v1/cluster/collection?{parameter}")

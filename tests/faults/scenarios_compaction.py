@@ -173,7 +173,7 @@ def lose_segments_under_queries(testbed: Testbed) -> None:
     _set_backup_disks_full(testbed, False)
 
 
-def _kill_nodes_during_adoption(testbed: Testbed) -> None:
+def kill_nodes_during_adoption(testbed: Testbed) -> None:
     """Start the coordinators, and kill the leader and a storage node at three times after an election."""
     cluster = testbed.cluster
     for node, delay_seconds in zip(cluster.get_nodes("storage"), (0, 0.7, 1.5), strict=False):
@@ -219,7 +219,7 @@ def restore_catalog_from_before_compaction(testbed: Testbed) -> None:
 
     with testbed.record_fault("older_disks", is_tolerated=False):
         roll_back_coordinators(testbed)
-        restart_from_backup(testbed, download_backup(testbed), lambda: _kill_nodes_during_adoption(testbed))
+        restart_from_backup(testbed, download_backup(testbed), lambda: kill_nodes_during_adoption(testbed))
         assert_error(undone_session.compact_dataset(), ["refused"], "enable-collection")
         with pytest.raises(KelvinError, match=rf"\b{_UNDONE_TILE_COUNT}\b"):
             enable_collection(testbed, 0)

@@ -22,9 +22,10 @@ SNAPSHOT_RETENTION_SECONDS = 10
 _SETTINGS = {
     "snapshot_retention_seconds": SNAPSHOT_RETENTION_SECONDS,
     "upload_timeout_seconds": 15,
-    # The scenarios expect errors after the least waits; operations/test_late_nodes.py has the default.
-    "outage_timeout_seconds": 0,
 }
+
+# The scenarios expect errors after the least waits.
+_SCENARIO_SETTINGS = {"outage_timeout_seconds": 0}
 
 # Small segments split the tiles, and spread them over all storage nodes.
 _COMPACTION_SETTINGS = {"segment_bytes": 256 << 10}
@@ -54,6 +55,8 @@ class Options:
     starts_with_segments: bool = False
     """The base tiles are compacted, and their files deleted, before the scenario. It needs is_compacted."""
     max_feature_level: int | None = None
+    uses_defaults: bool = False
+    """The outage timeout and the size of segments are the defaults, and nodes also restart in maintenance."""
 
     def with_segments(self) -> Self:
         return replace(self, is_compacted=True, starts_with_segments=True)
@@ -67,8 +70,8 @@ class Testbed:
     def __init__(self, directory: Path, options: Options) -> None:
         self.history = History(directory / "history.jsonl")
         settings = _SETTINGS | {"replica_count": options.replica_count, "node.memory": options.memory_bytes}
-        if options.is_compacted:
-            settings |= _COMPACTION_SETTINGS
+        if not options.uses_defaults:
+            settings |= _SCENARIO_SETTINGS | (_COMPACTION_SETTINGS if options.is_compacted else {})
         if options.max_feature_level:
             settings["max_feature_level"] = options.max_feature_level
         if not options.uses_cache:
