@@ -39,6 +39,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
@@ -177,7 +178,14 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
       case REMOVE_NODE ->
           nodes.removeNode(command.getRemoveNode().getNodeId(), tables.tiles.getReplicaSets());
       case ACCEPT_QUERY ->
-          result.setQuery(queries.acceptQuery(command.getAcceptQuery(), this::buildSpec, time));
+          result.setQuery(
+              queries.acceptQuery(
+                  command.getAcceptQuery(),
+                  this::buildSpec,
+                  time,
+                  getFeatureLevel() >= FeatureLevels.ACCEPT_RUNNING_TIME
+                      ? OptionalLong.of(runningTime)
+                      : OptionalLong.empty()));
       case ASSIGN_DRIVER -> result.setQuery(queries.assignDriver(command.getAssignDriver()));
       case CHECKPOINT_QUERY ->
           result.setQuery(queries.checkpointQuery(command.getCheckpointQuery()));

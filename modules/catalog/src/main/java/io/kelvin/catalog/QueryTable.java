@@ -21,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -80,7 +81,10 @@ final class QueryTable {
 
   /** Accepts a query; {@code createSpec} runs only if it is new. */
   QueryRecord acceptQuery(
-      AcceptQuery command, Function<AcceptQuery, QuerySpec> createSpec, long timeMillis) {
+      AcceptQuery command,
+      Function<AcceptQuery, QuerySpec> createSpec,
+      long timeMillis,
+      OptionalLong runningTimeMillis) {
     Optional<QueryRecord> known =
         findQuery(command.getQueryId())
             .or(() -> findQuery(command.getUser(), command.getIdempotencyKey()));
@@ -94,6 +98,7 @@ final class QueryTable {
             .setIdempotencyKey(command.getIdempotencyKey())
             .setTimeoutSeconds(command.getTimeoutSeconds())
             .setAcceptTimeMillis(timeMillis);
+    runningTimeMillis.ifPresent(query::setAcceptRunningTimeMillis);
     if (command.getMaxHistoryBytes() > 0) {
       trimHistory(command.getMaxHistoryBytes());
     }

@@ -155,6 +155,34 @@ class HttpApiTest {
     assertTrue(query.getRecord().getErrorMessage().contains("timeout_seconds of 1"));
   }
 
+  @ParameterizedTest
+  @CsvSource({"400000", "-400000"})
+  void timeoutIgnoresTheNextLeadersWallClock(long offsetMillis) throws IOException {
+    replaceClusterWithLatestLevel();
+    Map<String, Object> accepted =
+        getJson(202, "POST", "/v1/queries?timeout_seconds=3", TestCluster.QUERY_JSON);
+    TestQuery query = new TestQuery(cluster, QueryIds.parse(Json.getString(accepted, "query_id")));
+    cluster.loop.setWallClockOffsetMillis(offsetMillis);
+    cluster.electLeader(1);
+    cluster.loop.runFor(1_000);
+    assertEquals("", query.getRecord().getErrorCode());
+    cluster.loop.runFor(3_000);
+    assertTrue(query.getRecord().getErrorMessage().contains("timeout_seconds of 3"));
+  }
+
+  @Test
+  void rejectedDeletionDoesNotSucceedWhenItIsRepeated() {
+    headers.put("Idempotency-Key", "early");
+    getJson(404, "DELETE", "/v1/datasets/swath/tiles/late", "");
+    cluster.await(cluster.uploadTile(cluster.createUpload("late", "00")));
+    cluster.electLeader(1);
+    cluster.loop.runFor(1_000);
+    getJson(404, "DELETE", "/v1/datasets/swath/tiles/late", "");
+    getJson(200, "GET", "/v1/datasets/swath/tiles/late", "");
+    headers.put("Idempotency-Key", "late");
+    getJson(200, "DELETE", "/v1/datasets/swath/tiles/late", "");
+  }
+
   @Test
   void openApiDescriptionHasEveryRouteWithItsRole() {
     Map<String, String> rolesByRoute = new TreeMap<>();

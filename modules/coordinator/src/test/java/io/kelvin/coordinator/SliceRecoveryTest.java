@@ -55,6 +55,15 @@ class SliceRecoveryTest {
   }
 
   @Test
+  void recomputationIsNoQueryOfItsUser() {
+    int allowedCount = TestCluster.MAX_QUEUE_LENGTH - TestCluster.MAX_QUEUE_LENGTH / 10;
+    for (int index = 0; index < allowedCount; index++) {
+      TestQuery.submit(cluster, "ada");
+    }
+    assertEquals(allowedCount, cluster.catalog.getActiveQueries().size());
+  }
+
+  @Test
   void recomputationCanEndAlthoughNoNewPackIsReadable() {
     List<Integer> lostCounts = new ArrayList<>();
     for (int attemptId = 2; attemptId < 7; attemptId++) {

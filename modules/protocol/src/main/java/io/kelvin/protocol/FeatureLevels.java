@@ -63,6 +63,9 @@ public final class FeatureLevels {
   /** The catalog has the declarations of tiles' variables, such as their standard names. */
   public static final int VARIABLE_DECLARATIONS = 6;
 
+  /** Query records have the running time of their acceptance. */
+  public static final int ACCEPT_RUNNING_TIME = 6;
+
   public static final int LATEST = 6;
 
   /** The levels of this build. */

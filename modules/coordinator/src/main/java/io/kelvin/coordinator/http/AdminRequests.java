@@ -40,6 +40,35 @@ final class AdminRequests {
       boolean canEndLeadership,
       Function<ApiCall, CompletableFuture<HttpResponse>> handler) {
     LeaderTerm term = call.leader().term();
+    return serve(
+        call,
+        handler,
+        first ->
+            canEndLeadership
+                ? recordReply(term, first).exceptionally(_ -> first)
+                : recordReply(term, first));
+  }
+
+  /**
+   * Like {@link #serveOnce}, for a change that recognizes the repeat of its own success. Only a
+   * rejection is recorded, so that a delayed attempt cannot succeed after it.
+   */
+  CompletableFuture<HttpResponse> serveUnlessRejected(
+      ApiCall call, Function<ApiCall, CompletableFuture<HttpResponse>> handler) {
+    return serve(
+        call,
+        handler,
+        first ->
+            first.getStatus() == 200
+                ? CompletableFuture.completedFuture(first)
+                : recordReply(call.leader().term(), first));
+  }
+
+  private CompletableFuture<HttpResponse> serve(
+      ApiCall call,
+      Function<ApiCall, CompletableFuture<HttpResponse>> handler,
+      Function<RequestReply, CompletableFuture<RequestReply>> recorder) {
+    LeaderTerm term = call.leader().term();
     ByteString hash = hashRequest(call);
     Optional<RequestReply> known =
         term.getCatalog().findReply(hash).filter(reply -> reply.getStatus() != 0);
@@ -54,11 +83,7 @@ final class AdminRequests {
                     .thenCompose(handler)
                     .exceptionally(AdminRequests::convertFinalError)
                     .thenApply(response -> toReply(hash, response))
-                    .thenCompose(
-                        first ->
-                            canEndLeadership
-                                ? recordReply(term, first).exceptionally(_ -> first)
-                                : recordReply(term, first)));
+                    .thenCompose(recorder));
     return reply
         .whenComplete((_, _) -> runningRequests.remove(hash, reply))
         .thenApply(AdminRequests::toResponse);

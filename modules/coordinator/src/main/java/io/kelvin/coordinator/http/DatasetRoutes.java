@@ -49,7 +49,7 @@ final class DatasetRoutes {
         "GET", "/v1/datasets/{name}/duplicates", USER_ROLE_INGEST, DatasetRoutes::listDuplicates);
     router.addRoute(
         "POST", "/v1/datasets/{name}/uploads", USER_ROLE_INGEST, call -> startUploads(call, urls));
-    router.addRoute(
+    router.addRouteWithFinalRejections(
         "DELETE",
         "/v1/datasets/{name}/tiles/{tile_id...}",
         USER_ROLE_INGEST,

@@ -87,6 +87,15 @@ final class LeaderRouter {
                     response -> call.leader().backups().awaitBackup().thenApply(_ -> response)));
   }
 
+  /** Adds a route whose handler makes its own successes idempotent, and not its rejections. */
+  void addRouteWithFinalRejections(
+      String method,
+      String pattern,
+      UserRole role,
+      Function<ApiCall, CompletableFuture<HttpResponse>> handler) {
+    addRoute(method, pattern, role, call -> adminRequests.serveUnlessRejected(call, handler));
+  }
+
   /** Adds a GET route for every user, whose response is the handler's value as JSON. */
   void addJsonRoute(String pattern, Function<ApiCall, Object> handler) {
     addRoute(

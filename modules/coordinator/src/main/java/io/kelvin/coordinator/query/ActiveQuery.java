@@ -3,6 +3,7 @@ package io.kelvin.coordinator.query;
 import io.kelvin.catalog.Catalog;
 import io.kelvin.coordinator.admission.Admission;
 import io.kelvin.coordinator.term.LayoutPins;
+import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.protocol.FeatureLevels;
 import io.kelvin.protocol.QueryIds;
 import io.kelvin.protocol.QuerySpecs;
@@ -16,6 +17,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +44,8 @@ final class ActiveQuery {
   /** The layout of a recomputation, or of a query whose record's layout has ended. */
   LayoutPins.@Nullable Pin layoutPin;
 
-  final long acceptEpochMillis;
+  private final long acceptEpochMillis;
+  private final OptionalLong acceptRunningTimeMillis;
   final int timeoutSeconds;
 
   /** The record's {@code query_fingerprint}, which is 0 if its release had none. */
@@ -156,6 +159,10 @@ final class ActiveQuery {
     lastAdvanceMillis = reportMillis;
     isRecomputation = record.getPhase() == QueryPhase.QUERY_PHASE_SUCCEEDED;
     acceptEpochMillis = record.getAcceptTimeMillis();
+    acceptRunningTimeMillis =
+        record.hasAcceptRunningTimeMillis()
+            ? OptionalLong.of(record.getAcceptRunningTimeMillis())
+            : OptionalLong.empty();
     timeoutSeconds = record.getTimeoutSeconds();
     fingerprint = record.getQueryFingerprint();
     epoch = record.getEpoch();
@@ -182,6 +189,13 @@ final class ActiveQuery {
     }
     layoutPin = pins.pinLayout(QuerySpecs.getDataset(spec));
     spec = spec.toBuilder().setLayoutVersion(layoutPin.getLayoutVersion()).build();
+  }
+
+  /** Only a record from before feature level 6 depends on the coordinators' wall clocks. */
+  long getAgeMillis(LeaderTerm term) {
+    return acceptRunningTimeMillis.isPresent()
+        ? term.getRunningTimeMillis() - acceptRunningTimeMillis.getAsLong()
+        : term.getLoop().getEpochMillis() - acceptEpochMillis;
   }
 
   long getId() {

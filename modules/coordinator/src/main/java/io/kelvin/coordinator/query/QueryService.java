@@ -248,7 +248,7 @@ public final class QueryService {
     if (!sliceBudget.tryReserveSlices(query, request.getPlannedSliceCount())) {
       return postponeReservation();
     }
-    long ageMillis = term.getLoop().getEpochMillis() - query.acceptEpochMillis;
+    long ageMillis = query.getAgeMillis(term);
     return admission
         .reserveMemory(request, query.spec.getUser(), query.driver.getNodeId(), ageMillis)
         .thenApply(
@@ -409,7 +409,9 @@ public final class QueryService {
   /** The last tenth of the queue is for users who have less than a tenth of it. */
   private void checkQueueLength(String user) {
     List<String> users = new ArrayList<>(acceptingUsers);
-    table.getActiveQueries().forEach(query -> users.add(query.spec.getUser()));
+    table.getActiveQueries().stream()
+        .filter(query -> !query.isRecomputation)
+        .forEach(query -> users.add(query.spec.getUser()));
     long ownCount = users.stream().filter(user::equals).count();
     userLimits.checkQueryCount(user, ownCount);
     int maxLength = term.getOptions().maxQueueLength();

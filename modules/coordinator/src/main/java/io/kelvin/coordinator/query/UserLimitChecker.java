@@ -56,8 +56,7 @@ final class UserLimitChecker {
   }
 
   private void failIfOverdue(ActiveQuery query, int maxSeconds, String limitName) {
-    if (maxSeconds > 0
-        && term.getLoop().getEpochMillis() - query.acceptEpochMillis > 1_000L * maxSeconds) {
+    if (maxSeconds > 0 && query.getAgeMillis(term) > 1_000L * maxSeconds) {
       failureHandler.accept(
           query,
           new KelvinException(
