@@ -12,16 +12,23 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.UnaryOperator;
 import org.apache.hc.client5.http.auth.Credentials;
 import org.apache.hc.client5.http.auth.UsernamePasswordCredentials;
 import org.apache.hc.client5.http.classic.methods.HttpUriRequestBase;
 import org.apache.hc.client5.http.config.ConnectionConfig;
 import org.apache.hc.client5.http.config.RequestConfig;
+import org.apache.hc.client5.http.cookie.StandardCookieSpec;
+import org.apache.hc.client5.http.impl.auth.BasicScheme;
 import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
 import org.apache.hc.client5.http.impl.classic.HttpClients;
 import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManagerBuilder;
 import org.apache.hc.client5.http.protocol.HttpClientContext;
+import org.apache.hc.client5.http.routing.RoutingSupport;
 import org.apache.hc.core5.http.ClassicHttpResponse;
 import org.apache.hc.core5.http.ContentType;
 import org.apache.hc.core5.http.Header;
@@ -187,7 +194,32 @@ final class HttpStore implements AutoCloseable {
       }
     }
 
+    /**
+     * A login by redirects may keep its state in a cookie, which a concurrent login overwrites. So
+     * one that is refused is repeated while no other request is under way.
+     */
     private Reply sendRequest(String method) throws IOException {
+      var hasLogin = new AtomicBoolean();
+      Reply reply = followRedirects(method, loginLock.readLock(), hasLogin);
+      if (!hasLogin.get() || !List.of(400, 401, 403).contains(reply.response().getCode())) {
+        return reply;
+      }
+      reply.close();
+      return followRedirects(method, loginLock.writeLock(), hasLogin);
+    }
+
+    private Reply followRedirects(String method, Lock lock, AtomicBoolean hasLogin)
+        throws IOException {
+      lock.lock();
+      try {
+        return followRedirects(method, hasLogin);
+      } finally {
+        lock.unlock();
+      }
+    }
+
+    /** Sets {@code hasLogin} if a redirect sets a cookie. */
+    private Reply followRedirects(String method, AtomicBoolean hasLogin) throws IOException {
       URI target = uri;
       unsignedUri = uri;
       for (int redirectCount = 0; redirectCount <= MAX_REDIRECT_COUNT; redirectCount++) {
@@ -198,6 +230,7 @@ final class HttpStore implements AutoCloseable {
           return reply;
         }
         reply.close();
+        reply.findHeader("Set-Cookie").ifPresent(_ -> hasLogin.set(true));
         URI source = target;
         target = resolveReference(source, next.get());
         if (target.getHost() == null
@@ -227,8 +260,20 @@ final class HttpStore implements AutoCloseable {
       request.setHeader("Accept-Encoding", "identity");
       HttpClientContext context = HttpClientContext.create();
       Credentials credentials = findCredentials(target);
+      HttpHost origin = RoutingSupport.normalize(HttpHost.create(target), null);
+      // The scope of a proxy's challenge has the proxy's port.
       context.setCredentialsProvider(
-          (scope, _) -> target.getHost().equalsIgnoreCase(scope.getHost()) ? credentials : null);
+          (scope, _) ->
+              origin.getHostName().equalsIgnoreCase(scope.getHost())
+                      && origin.getPort() == scope.getPort()
+                  ? credentials
+                  : null);
+      if (credentials != null && isConfidential(target)) {
+        // Some login hosts send no challenge.
+        var scheme = new BasicScheme();
+        scheme.initPreemptive(credentials);
+        context.resetAuthExchange(origin, scheme);
+      }
       return new Reply(request, client.executeOpen(null, request, context), target);
     }
 
@@ -239,10 +284,7 @@ final class HttpStore implements AutoCloseable {
         return new UsernamePasswordCredentials(
             parts[0], (parts.length == 2 ? parts[1] : "").toCharArray());
       }
-      boolean isConfidential =
-          target.getScheme().equals("https")
-              || target.getHost().matches("localhost|127\\.0\\.0\\.1");
-      return isConfidential
+      return isConfidential(target)
           ? netrcCredentials.get(target.getHost().toLowerCase(Locale.ROOT))
           : null;
     }
@@ -250,6 +292,7 @@ final class HttpStore implements AutoCloseable {
 
   private final Map<String, UsernamePasswordCredentials> netrcCredentials;
   private final CloseableHttpClient client;
+  private final ReadWriteLock loginLock = new ReentrantReadWriteLock(true);
 
   HttpStore(Path netrcPath) {
     netrcCredentials = Netrc.readCredentials(netrcPath);
@@ -267,7 +310,10 @@ final class HttpStore implements AutoCloseable {
                             .build())
                     .build())
             .setDefaultRequestConfig(
-                RequestConfig.custom().setProtocolUpgradeEnabled(false).build())
+                RequestConfig.custom()
+                    .setProtocolUpgradeEnabled(false)
+                    .setCookieSpec(StandardCookieSpec.RELAXED)
+                    .build())
             .setProxySelector(ProxySelector.getDefault())
             .setUserAgent("kelvin")
             .disableAutomaticRetries()
@@ -280,6 +326,11 @@ final class HttpStore implements AutoCloseable {
   HttpFile getFile(String url) {
     URI uri = normalizeScheme(Urls.parseReference(url));
     return new HttpFile(uri, LinkOptions.NONE, uri);
+  }
+
+  private static boolean isConfidential(URI target) {
+    return target.getScheme().equals("https")
+        || target.getHost().matches("localhost|127\\.0\\.0\\.1");
   }
 
   private static String getLastSegment(String path) {

@@ -6,6 +6,7 @@ import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.net.ProxySelector;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -17,16 +18,17 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import org.apache.hc.client5.http.impl.routing.SystemDefaultRoutePlanner;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AnonymousCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
-import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.ResponseInputStream;
 import software.amazon.awssdk.core.SdkSystemSetting;
 import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
+import software.amazon.awssdk.http.apache5.ProxyConfiguration;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.regions.providers.DefaultAwsRegionProviderChain;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -220,7 +222,7 @@ final class S3Store implements AutoCloseable {
     System.setProperty(
         metadataSetting.property(),
         environment.getOrDefault(metadataSetting.environmentVariable(), "true"));
-    AwsCredentialsProvider credentials = findCredentials(environment);
+    AwsCredentialsProvider credentials = S3Credentials.createProvider(environment);
     isAnonymous = credentials instanceof AnonymousCredentialsProvider;
     boolean hasEndpoint =
         environment.containsKey("AWS_ENDPOINT_URL")
@@ -233,25 +235,26 @@ final class S3Store implements AutoCloseable {
             .crossRegionAccessEnabled(!hasEndpoint)
             .overrideConfiguration(
                 settings -> settings.retryStrategy(AwsRetryStrategy.doNotRetry()))
-            .httpClientBuilder(
-                Apache5HttpClient.builder()
-                    .connectionTimeout(Retries.IO_TIMEOUT)
-                    .socketTimeout(Retries.IO_TIMEOUT)
-                    .connectionAcquisitionTimeout(Retries.IO_TIMEOUT))
+            .httpClientBuilder(createHttpClientBuilder())
             .build();
   }
 
-  private static AwsCredentialsProvider findCredentials(Map<String, String> environment) {
-    if (environment.getOrDefault("AWS_NO_SIGN_REQUEST", "").matches("(?i)yes|true|1")) {
-      return AnonymousCredentialsProvider.create();
-    }
-    AwsCredentialsProvider provider = DefaultCredentialsProvider.builder().build();
-    try {
-      provider.resolveCredentials();
-      return provider;
-    } catch (SdkClientException _) {
-      return AnonymousCredentialsProvider.create();
-    }
+  /** By default, the SDK reads only the proxy settings for plain HTTP. */
+  private static Apache5HttpClient.Builder createHttpClientBuilder() {
+    Apache5HttpClient.Builder builder =
+        Apache5HttpClient.builder()
+            .connectionTimeout(Retries.IO_TIMEOUT)
+            .socketTimeout(Retries.IO_TIMEOUT)
+            .connectionAcquisitionTimeout(Retries.IO_TIMEOUT);
+    return System.getProperty("https.proxyHost") == null
+        ? builder
+        : builder
+            .proxyConfiguration(
+                ProxyConfiguration.builder()
+                    .useSystemPropertyValues(false)
+                    .useEnvironmentVariableValues(false)
+                    .build())
+            .httpRoutePlanner(new SystemDefaultRoutePlanner(ProxySelector.getDefault()));
   }
 
   private static Region findRegion() {

@@ -16,6 +16,7 @@ public final class SourceStores implements AutoCloseable {
   private final Map<String, String> environment;
   private @Nullable HttpStore httpStore;
   private @Nullable S3Store s3Store;
+  private @Nullable KelvinException s3Failure;
 
   public SourceStores(Map<String, String> environment) {
     this.environment = environment;
@@ -101,8 +102,16 @@ public final class SourceStores implements AutoCloseable {
   }
 
   private synchronized S3Store getS3Store() {
+    if (s3Failure != null) {
+      throw s3Failure;
+    }
     if (s3Store == null) {
-      s3Store = new S3Store(environment);
+      try {
+        s3Store = new S3Store(environment);
+      } catch (KelvinException failure) {
+        s3Failure = failure; // Otherwise each URL would ask for the credentials again.
+        throw failure;
+      }
     }
     return s3Store;
   }

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.zip.GZIPOutputStream;
 import org.apache.hc.client5.http.utils.DateUtils;
@@ -168,7 +169,7 @@ class RemoteFilesTest {
   @ValueSource(strings = {"s3", "http"})
   void waitsUntilTheDateOfRetryAfter(String scheme) {
     SourceFile file = getFile(scheme, "a.nc");
-    List<Instant> requestTimes = new ArrayList<>();
+    List<Instant> requestTimes = new CopyOnWriteArrayList<>();
     server.setRoute(
         "/bucket/a.nc",
         _ -> {
