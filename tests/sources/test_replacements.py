@@ -11,8 +11,8 @@ from clusters.local import LocalCluster
 import kelvin
 from sources.granules import PIXEL_COUNT, sum_by_day, write_granule
 
-FILLER_COUNT = 130
-"""More sources than the command lists before it starts the first upload."""
+FILLER_COUNT = 300
+"""More sources than the command lists before its first uploads have ended."""
 
 
 def write_manifest(path: Path, *sources: Path | str) -> Path:
@@ -72,7 +72,7 @@ def test_revisions_supersede_once_the_listing_has_ended(
     renamed, packed, moved = (
         write_granule(tmp_path / f"v2/{name}", day, value=2) for day, name in enumerate(["a2.nc", "b2.nc", "c"])
     )
-    sources = [renamed, write_archive(tmp_path / "b.zip", packed, packed.name), moved, *fillers, *fillers]
+    sources = [renamed, write_archive(tmp_path / "b.zip", packed, packed.name), moved, *fillers, *fillers[:3]]
     tiles = client.ingest("revised", manifest=write_manifest(tmp_path / "list.txt", *sources), replace=True)
     assert len(tiles) == len(sources)
     assert {tile.tile_id: list(tile.superseded_tile_ids) for tile in tiles if tile.superseded_tile_ids} == {

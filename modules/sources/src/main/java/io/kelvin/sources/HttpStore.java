@@ -90,7 +90,7 @@ final class HttpStore implements AutoCloseable {
 
     private volatile URI redirectedUri;
 
-    /** The last URL without a query among the redirects. A signature is valid for one file. */
+    /** The file's last URL without a query, not a login's. A signature is valid for one file. */
     private volatile URI unsignedUri;
 
     private HttpFile(URI uri, LinkOptions options, URI credentialUri) {
@@ -227,7 +227,12 @@ final class HttpStore implements AutoCloseable {
         int status = reply.response().getCode();
         Optional<String> next = reply.findHeader("Location");
         if (next.isEmpty() || !List.of(301, 302, 303, 307, 308).contains(status)) {
+          unsignedUri = target.getRawQuery() == null ? target : unsignedUri;
           return reply;
+        }
+        if (target.getRawQuery() == null
+            && target.getRawPath().matches("(?i).*\\.tiff?(\\.\\w+)?")) {
+          unsignedUri = target;
         }
         reply.close();
         reply.findHeader("Set-Cookie").ifPresent(_ -> hasLogin.set(true));
@@ -237,7 +242,6 @@ final class HttpStore implements AutoCloseable {
             || !List.of("https", source.getScheme()).contains(target.getScheme())) {
           throw createRedirectError("to " + Urls.removeCredentials(target.toString()));
         }
-        unsignedUri = target.getRawQuery() == null ? target : unsignedUri;
         method = status == 303 && options.postBody != null ? "GET" : method;
       }
       throw createRedirectError("more than " + MAX_REDIRECT_COUNT + " times");

@@ -26,13 +26,15 @@ public record SourceEntry(
    * The packing of one band of a raster.
    *
    * @param isScaledByCollection whether only the collection's {@code item_assets} has the scaling
+   * @param units empty if none are stated
    */
   public record Band(
       @Nullable Double scale,
       @Nullable Double offset,
       List<Double> nodataValues,
       @Nullable String dataType,
-      boolean isScaledByCollection) {}
+      boolean isScaledByCollection,
+      String units) {}
 
   public static SourceEntry ofFile(SourceFile file) {
     return new SourceEntry(file, null, null, null);

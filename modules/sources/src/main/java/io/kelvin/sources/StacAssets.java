@@ -22,6 +22,9 @@ record StacAssets(SourceStores stores, @Nullable String assetKey, Predicate<Stri
   private static final Pattern RASTER =
       Pattern.compile("(?i)^image/(tiff|jp2|vnd\\.stac\\.geotiff)");
 
+  private static final Pattern CONTAINER =
+      Pattern.compile("(?i)^application/.*(netcdf|hdf)|\\.(nc[34]?|h5|he5|hdf5)(\\.gz|\\.bz2)?$");
+
   /** Stands for the URL of an item that only a search has returned. */
   private static final String ITEM_PLACEHOLDER = "ITEM_URL";
 
@@ -61,8 +64,21 @@ record StacAssets(SourceStores stores, @Nullable String assetKey, Predicate<Stri
         new SourceEntry.StacAsset(
             findItemLocation(document, isOwnDocument, item),
             key,
-            new StacBands(asset, properties, definition).parseBands(),
+            parseBands(new StacBands(asset, properties, definition), file),
             collectionFailure));
+  }
+
+  /** Invalid fields do not fail a NetCDF or HDF5 file, to which they would not apply. */
+  private static List<SourceEntry.Band> parseBands(StacBands bands, SourceFile file) {
+    try {
+      return bands.parseBands();
+    } catch (KelvinException failure) {
+      if (Stream.of(Json.getString(bands.asset(), "type", ""), file.getName())
+          .noneMatch(CONTAINER.asPredicate())) {
+        throw failure;
+      }
+      return List.of();
+    }
   }
 
   /** A query may hold credentials, and without it the URL may name other items. */

@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,29 +27,36 @@ record StacBands(
       List.of("earthsearch:boa_offset_applied", "sentinel:boa_offset_applied");
 
   List<SourceEntry.Band> parseBands() {
-    List<List<Map<String, Object>>> lists =
-        Stream.of(asset, properties, definition).map(StacBands::listBands).toList();
-    // The item's list may cover all its assets, so it does not outrank the asset's definition.
+    List<Map<String, Object>> assetBands = listBands(asset);
+    List<Map<String, Object>> definedBands = listBands(definition);
+    // The item's list may be that of other assets, so it counts only if this one has none.
+    List<Map<String, Object>> itemBands = assetBands.isEmpty() ? listBands(properties) : List.of();
     int bandCount =
-        Stream.of(lists.get(0), lists.get(2), lists.get(1))
+        Stream.of(assetBands, definedBands, itemBands)
             .mapToInt(List::size)
             .filter(size -> size > 0)
             .findFirst()
             .orElse(1);
-    return IntStream.range(0, bandCount)
-        .mapToObj(
-            index -> {
-              List<Map<String, Object>> bands =
-                  lists.stream()
-                      .map(
-                          list ->
-                              list.size() == bandCount ? list.get(index) : Map.<String, Object>of())
-                      .toList();
-              return parseBand(
-                  mergeFields(List.of(bands.get(0), asset, bands.get(1), properties)),
-                  mergeFields(List.of(bands.get(2), definition)));
-            })
-        .toList();
+    List<SourceEntry.Band> bands = new ArrayList<>();
+    for (int index = 0; index < bandCount; index++) {
+      bands.add(
+          parseBand(
+              mergeFields(
+                  List.of(
+                      getBand(assetBands, index, bandCount),
+                      asset,
+                      getBand(itemBands, index, bandCount),
+                      properties)),
+              mergeFields(List.of(getBand(definedBands, index, bandCount), definition))));
+    }
+    return assetBands.isEmpty() && bands.stream().distinct().count() == 1
+        ? List.of(bands.getFirst())
+        : bands;
+  }
+
+  private static Map<String, Object> getBand(
+      List<Map<String, Object>> bands, int index, int bandCount) {
+    return bands.size() == bandCount ? bands.get(index) : Map.of();
   }
 
   /** Returns the bands with the field names of STAC 1.1. Version 1.0 has {@code raster:bands}. */
@@ -84,8 +91,16 @@ record StacBands(
       Map<String, Object> itemFields, Map<String, Object> collectionFields) {
     boolean isScaledByItem = itemFields.get(SCALE) != null || itemFields.get(OFFSET) != null;
     Map<String, Object> fields = mergeFields(List.of(itemFields, collectionFields));
-    Double scale = findNumber(fields, SCALE);
-    Double offset = findNumber(fields, OFFSET);
+    // The collection's offset belongs to its own scale, and not to another one of the item.
+    boolean isContradicted =
+        Stream.of(SCALE, OFFSET)
+            .anyMatch(
+                key ->
+                    collectionFields.get(key) != null
+                        && !Objects.equals(
+                            findNumber(fields, key), findNumber(collectionFields, key)));
+    Double scale = findNumber(isContradicted ? itemFields : fields, SCALE);
+    Double offset = findNumber(isContradicted ? itemFields : fields, OFFSET);
     if (offset != null
         && APPLIED_OFFSET_KEYS.stream().anyMatch(key -> Boolean.TRUE.equals(fields.get(key)))) {
       offset = 0.0;
@@ -96,7 +111,8 @@ record StacBands(
         offset,
         parseNodata(fields),
         dataType == null || dataType.equals("other") ? null : Json.asString(dataType, "data_type"),
-        !isScaledByItem && (scale != null || offset != null));
+        !isScaledByItem && (scale != null || offset != null),
+        fields.get("unit") instanceof String unit ? unit : "");
   }
 
   private static @Nullable Double findNumber(Map<String, Object> fields, String key) {

@@ -185,7 +185,7 @@ class ListingsTest implements SourceListener {
     server.setText("/item", formatItem("a", assetFields, properties, ""));
     readStac(server.getUrl() + "/item");
     assertEquals(
-        List.of(new SourceEntry.Band(scale, offset, List.of(nodata), null, false)),
+        List.of(new SourceEntry.Band(scale, offset, List.of(nodata), null, false, "")),
         getAsset().bands());
   }
 
@@ -202,7 +202,38 @@ class ListingsTest implements SourceListener {
         """);
     readStac(server.getUrl() + root);
     assertEquals(
-        List.of(new SourceEntry.Band(2.0, null, List.of(7.0), "uint16", true)), getAsset().bands());
+        List.of(new SourceEntry.Band(2.0, null, List.of(7.0), "uint16", true, "")),
+        getAsset().bands());
+  }
+
+  @Test
+  void takesNothingFromBandsOfOtherAssets() {
+    var doubled = List.of(new SourceEntry.Band(2.0, null, List.of(), null, false, "K"));
+    String collectionLink = "{'rel': 'collection', 'href': 'collection'}";
+    server.setText(
+        "/collection", "{'item_assets': {'red': {'raster:scale': 3, 'raster:offset': 1}}}");
+    for (String item :
+        List.of(
+            formatItem(
+                "a",
+                "'raster:scale': 2, 'unit': 'K'",
+                "'bands': [{'name': 'x'}, {'name': 'y'}]",
+                ""),
+            formatItem(
+                "a", "'bands': [{'raster:scale': 2, 'unit': 'K'}]", "'bands': [{'nodata': 0}]", ""),
+            formatItem("a", "'raster:scale': 2, 'unit': 'K'", "", collectionLink))) {
+      server.setText("/item", item);
+      readStac(server.getUrl() + "/item");
+      assertEquals(doubled, getAsset().bands(), item);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"image/tiff, 1", "application/x-netcdf, 0"})
+  void invalidPackingFailsOnlyRaster(String type, int failureCount) {
+    server.setText("/item", formatItem("a", "'nodata': 'none', 'type': '" + type + "'", "", ""));
+    readStac(server.getUrl() + "/item");
+    assertEquals(failureCount, failures.size());
   }
 
   @ParameterizedTest

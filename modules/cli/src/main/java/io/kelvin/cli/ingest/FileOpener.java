@@ -115,10 +115,11 @@ public record FileOpener(
    */
   List<String> listOptionsTexts(boolean isGeoTiff) {
     String time = statements.findTime(isGeoTiff ? Layout.GEOTIFF : Layout.NETCDF);
-    // A tile has the same bytes if it was stored before a statement that its file repeats was read.
-    return Stream.of(
-            isGeoTiff ? statements.bands() : List.<Statements.Band>of(), List.<Statements.Band>of())
-        .map(bands -> createHashedOptions(time, bands))
+    IngestOptions all = createHashedOptions(time, isGeoTiff ? statements.bands() : List.of());
+    IngestOptions none = createHashedOptions(time, List.of());
+    // A tile may have been stored without a statement that its file repeats, and has the same
+    // bytes.
+    return Stream.of(all, none, all.withScales(none.scales()), none.withScales(all.scales()))
         .flatMap(options -> listVariants(options).stream())
         .map(IngestOptions::toString)
         .distinct()

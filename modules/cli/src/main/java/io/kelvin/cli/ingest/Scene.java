@@ -93,7 +93,8 @@ record Scene(List<Member> members) {
             scale == null ? null : scale.offset(),
             List.of(band.fillValue()),
             band.dataType(),
-            true);
+            true,
+            "");
     // GDAL's copy of a scaling must not apply to flags, and the product's replaces it otherwise.
     Layout layout = Layout.fromOptions(options).withCopiedScaling("ignore");
     String location = member.source.getLocation();

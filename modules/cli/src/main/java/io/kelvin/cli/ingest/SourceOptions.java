@@ -54,7 +54,8 @@ public record SourceOptions(
                         band.offset(),
                         band.nodataValues(),
                         band.dataType(),
-                        band.isScaledByCollection()))
+                        band.isScaledByCollection(),
+                        band.units()))
             .toList(),
         asset.collectionFailure(),
         List.of("--stac=" + asset.itemLocation(), "--asset=" + asset.key()));

@@ -31,13 +31,15 @@ public record Statements(
    *
    * @param dataType of the packed values, such as {@code uint16}
    * @param isChosenByName whether the scaling is that of all files with this name or asset key
+   * @param units empty if none are stated
    */
   public record Band(
       @Nullable Double scale,
       @Nullable Double offset,
       List<Double> fillValues,
       @Nullable String dataType,
-      boolean isChosenByName) {}
+      boolean isChosenByName,
+      String units) {}
 
   public static Statements ofManifest(@Nullable String time) {
     return new Statements(Origin.MANIFEST, time, List.of(), null, List.of());

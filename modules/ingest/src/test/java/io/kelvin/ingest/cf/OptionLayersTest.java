@@ -112,7 +112,7 @@ class OptionLayersTest {
 
   @Test
   void ignoresStacStatements() {
-    var band = new Statements.Band(5.0, null, List.of(1.0), null, false);
+    var band = new Statements.Band(5.0, null, List.of(1.0), null, false, "");
     var statements =
         new Statements(Statements.Origin.STAC, "2004-01-01", List.of(band), null, List.of());
     TileData tile =

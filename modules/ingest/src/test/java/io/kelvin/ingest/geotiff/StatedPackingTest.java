@@ -53,7 +53,7 @@ class StatedPackingTest {
   }
 
   private static Statements createScaling(@Nullable Double scale, @Nullable Double offset) {
-    return createStatements(new Band(scale, offset, List.of(), null, false));
+    return createStatements(new Band(scale, offset, List.of(), null, false, ""));
   }
 
   private static Layout createLayout(String... flags) {
@@ -119,12 +119,13 @@ class StatedPackingTest {
         null,
         model.listFillValues(SOURCE_LAYER, index),
         null,
-        false);
+        false,
+        "");
   }
 
   @Test
   void savesNoStatement() throws IOException {
-    Statements statements = createStatements(new Band(2.0, 1.0, List.of(0.0), null, false));
+    Statements statements = createStatements(new Band(2.0, 1.0, List.of(0.0), null, false, ""));
     assertEquals(
         Map.of("format", "geotiff", "variables", List.of("band_1")),
         saveLayout(createImage("plain", ""), statements, "--variables", "band_1").toJson());
@@ -159,7 +160,7 @@ class StatedPackingTest {
       double expected)
       throws IOException {
     Statements statements =
-        createStatements(new Band(2.0, 0.0, List.of(), dataType, isChosenByName));
+        createStatements(new Band(2.0, 0.0, List.of(), dataType, isChosenByName, ""));
     assertEquals(
         expected,
         readValue(createImage(encoding, xml), statements, createLayout("--variables", "band_1")));
@@ -169,7 +170,7 @@ class StatedPackingTest {
   @CsvSource({"fractional, ", "fractional, uint16", "plain, int64"})
   void refusesScalingOfAnotherType(String encoding, @Nullable String dataType) throws IOException {
     Path path = createImage(encoding, "");
-    Statements statements = createStatements(new Band(2.0, 0.0, List.of(), dataType, false));
+    Statements statements = createStatements(new Band(2.0, 0.0, List.of(), dataType, false, ""));
     assertRefused(
         () -> readValue(path, statements, Layout.EMPTY),
         "unpacked already",
