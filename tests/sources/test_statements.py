@@ -58,6 +58,15 @@ def test_stac_nodata_matches_lowest_float(client: kelvin.Client, server: FileSer
     assert sum_by_day(client, "lowest", "band_1") == {0: 110}
 
 
+def test_items_with_different_units_do_not_share_a_variable(client: kelvin.Client, server: FileServer) -> None:
+    for day in range(3):
+        write_raster(server.directory / f"download/{day}", 10)
+    client.ingest("units", stac=write_item(server, 0, unit="K"))
+    client.ingest("units", stac=write_item(server, 1, bands=[{"unit": "kelvin"}]))
+    with pytest.raises(kelvin.IngestError, match="degC"):
+        client.ingest("units", stac=write_item(server, 2, **{"raster:bands": [{"unit": "degC"}]}))
+
+
 def test_time_from_name_precedes_layout_file(client: kelvin.Client, tmp_path: Path) -> None:
     path = write_raster(tmp_path / "ndvi_20260105.tif", 1)
     client.ingest("named", path, time_from_name="_%Y%m%d", layout={"time": "2026-01-01"})

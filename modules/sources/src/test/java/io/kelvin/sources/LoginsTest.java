@@ -9,6 +9,7 @@ import io.kelvin.core.KelvinException;
 import io.kelvin.sources.MockServer.Reply;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ProxySelector;
 import java.net.URI;
@@ -190,7 +191,9 @@ class LoginsTest {
 
   private static void useProxy(MockServer proxy) {
     ProxySelector.setDefault(
-        ProxySelector.of(new InetSocketAddress("127.0.0.1", URI.create(proxy.getUrl()).getPort())));
+        ProxySelector.of(
+            new InetSocketAddress(
+                InetAddress.getLoopbackAddress(), URI.create(proxy.getUrl()).getPort())));
   }
 
   @Test

@@ -66,6 +66,7 @@ public final class GeoTiffPlan implements TilePlan {
   private final PixelTransform transform;
   private final @Nullable MapProjection projection;
   private final GdalMetadata metadata;
+  private final StatedPacking statedPacking;
   private final FileTime time;
   private final List<Band> bands = new ArrayList<>();
   private final SequencedMap<Band, CopiedScaling> unsettledScalings = new LinkedHashMap<>();
@@ -115,6 +116,7 @@ public final class GeoTiffPlan implements TilePlan {
             .orElse(null);
     metadata = new GdalMetadata(image, auxiliaryXml);
     masks = new PixelMasks(directories, image, raster, metadata, sidecars);
+    statedPacking = new StatedPacking(request, metadata, raster.type, raster.bandCount);
     selectBands(layout, request);
     layout = addSourceTime(layout, request.statements());
     RasterTime times =
@@ -223,7 +225,6 @@ public final class GeoTiffPlan implements TilePlan {
     options.variables().forEach(name -> checkBandName("--variables", name, names));
     Overrides overrides = new Overrides(options, (flag, name) -> checkBandName(flag, name, names));
     Overrides flags = new Overrides(request.options().options(), (_, name) -> name);
-    StatedPacking statements = new StatedPacking(request, metadata, raster.type, raster.bandCount);
     for (int index = 0; index < names.size(); index++) {
       String name = names.get(index);
       if (options.variables().isEmpty() || options.variables().contains(name)) {
@@ -232,11 +233,11 @@ public final class GeoTiffPlan implements TilePlan {
           Set<String> target =
               flags.findScale(name, false) == null ? alternatives : flagAlternatives;
           findReplacedScaling(index).ifPresent(target::add);
-          statements.findReplacedScaling(index, scale).ifPresent(target::add);
+          statedPacking.findReplacedScaling(index, scale).ifPresent(target::add);
         }
         IngestOptions merged =
             options.withDefaults(
-                statements.createLayer(index, name, scale != null), VariableKeys.LITERAL);
+                statedPacking.createLayer(index, name, scale != null), VariableKeys.LITERAL);
         bands.add(
             createBand(
                 index, name, new Overrides(merged, (_, key) -> key), layout.copiedScaling()));
@@ -442,7 +443,10 @@ public final class GeoTiffPlan implements TilePlan {
     Map<String, String> sources = new HashMap<>();
     Map<String, Map<String, String>> declarations = new HashMap<>();
     for (Band band : bands) {
-      declarations.put(band.name, BandDeclarations.findDeclarations(metadata, band.index, ""));
+      declarations.put(
+          band.name,
+          BandDeclarations.findDeclarations(
+              metadata, band.index, statedPacking.getUnits(band.index)));
       bandSources
           .findSource(band.index, band.name)
           .ifPresent(source -> sources.put(band.name, source));

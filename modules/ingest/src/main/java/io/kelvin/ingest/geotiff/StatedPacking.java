@@ -64,6 +64,11 @@ record StatedPacking(LayoutRequest request, GdalMetadata metadata, PackedType ty
         .map(stated -> OVERRIDE_PREFIX + formatScale(stated));
   }
 
+  /** Returns the stated units of a band, or an empty string. */
+  String getUnits(int index) {
+    return findBand(index).map(Statements.Band::units).orElse("");
+  }
+
   private Optional<Statements.Band> findBand(int index) {
     List<Statements.Band> bands = request.statements().bands();
     if (bands.size() == 1 || (bands.size() > bandCount && bands.stream().distinct().count() == 1)) {
