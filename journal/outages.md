@@ -30,8 +30,15 @@ the wait, or the first failure after a node's return would have ended the query.
 ## Repair after a power cut
 
 Suspending repair only while half of the nodes are absent fails in a staggered boot: it resumes when one more has started, and copies the rest. So each node that
-was absent at such a moment keeps the long grace. Two real losses among four nodes therefore wait 10 minutes for repair. Nodes in maintenance, and those that
-have been gone for longer than the timeout, do not count toward the half.
+was absent at such a moment keeps the long grace. Nodes in maintenance, and those whose repair has begun, do not count toward the half.
+
+That alone made the loss of one of two racks wait 10 minutes (K737). `OutageDetector` now also counts the survivors, which have been live since before the absent nodes' last heartbeat.
+
+| Option | Verdict |
+|---|---|
+| No outage if the absent nodes share a rack | A rack that boots late after a power cut would be copied |
+| An outage if the present nodes have restarted within the timeout | A rolling restart would delay the repair of a rack that is lost soon after it |
+| **An outage if the survivors are a minority, unless one rack or host without a survivor has all absent nodes** | Chosen |
 
 ## Maintenance
 

@@ -67,6 +67,7 @@ class Checker:
             *self._check_replies(),
             *self._check_reuse(),
             *self._check_compactions(),
+            *self._check_deletions(),
         ]
 
     def count_events(self) -> Event:
@@ -82,6 +83,7 @@ class Checker:
         return {
             "requests": len(replies),
             "writes": len(self._events["write"]),
+            "deletions": Counter(deletion["kind"] for deletion in self._events["deletion"]),
             "commits": sum(map(len, self._commits.values())),
             "delayed_retries": sum("is_retry" in write for write in self._events["write"]),
             "results": len(results),
@@ -206,6 +208,11 @@ class Checker:
             )
             if not compaction["segment_count"] or compaction["uncompacted_tile_count"] > later_count:
                 yield Violation("compaction", f"expected segments, and at most {later_count} other tiles", compaction)
+
+    def _check_deletions(self) -> Iterator[Violation]:
+        for deletion in self._events["deletion"]:
+            if len(deletion["reader_ids"]) < deletion["replica_count"]:
+                yield Violation("P2", "a deletion relied on copies that were not read in full", deletion)
 
     def _check_linearizability(self) -> Iterator[Violation]:
         """A commit exceeds, and a read is at least, every version that was returned before it was requested."""

@@ -9,6 +9,7 @@
 | outcome | What a client obtained of a query: a result's digests, or an error |
 | listing | The live tiles, while no write is in progress |
 | fault   | One fault, from its injection until the cluster has recovered |
+| deletion | A blob on which the deletion of a file has relied, and the nodes that read it in full |
 | failure | An expectation of the harness that the cluster did not meet |
 | release | What the cluster still holds after the last query |
 """

@@ -71,6 +71,12 @@ def create_events() -> Events:
         "failure": create_outcome("q4", error=UNAVAILABLE, has_output=False),
         "refusal": create_outcome("q5", shape="oversized", has_output=False),
         "compaction": {"type": "compaction", "max_version": 4, "segment_count": 1, "uncompacted_tile_count": 0},
+        "deletion": {
+            "type": "deletion",
+            "kind": "release",
+            "reader_ids": ["storage-1", "storage-2"],
+            "replica_count": 2,
+        },
         "release": {"type": "release", "held": []},
         "listing": {"type": "listing", "tiles": [listed_tile]},
     }
@@ -115,6 +121,7 @@ DOCTORED_EVENTS: dict[str, tuple[str, Event, str]] = {
     "wrong cell": ("result", {"digests": model.compute_digests("coarse", (FIRST, SECOND))}, "P1"),
     "result changed later": ("reread", {"digests": {}}, "P1"),
     "one replica": ("put_b", {"replicas": ["storage-1", "storage-1"]}, "P2"),
+    "unread copy": ("deletion", {"reader_ids": ["storage-1"]}, "P2"),
     "lost tile": ("listing", {"tiles": []}, "P2"),
     "dropped tile": ("result", describe_result(2, FIRST), "P3"),
     "doubled tile": ("result", describe_result(2, FIRST, FIRST, OTHER), "P3"),

@@ -12,6 +12,7 @@ from clusters.isolated import RECOVERY_TIMEOUT_SECONDS, IsolatedCluster
 from clusters.waiting import wait_until
 
 from faults import load
+from faults.deletion_log import read_deletions
 from faults.history import History, get_time
 from faults.session import Session, Target
 from faults.tiles import create_reuse_tiles, create_tiles
@@ -69,6 +70,7 @@ class Testbed:
 
     def __init__(self, directory: Path, options: Options) -> None:
         self.history = History(directory / "history.jsonl")
+        self._replica_count = options.replica_count
         settings = _SETTINGS | {"replica_count": options.replica_count, "node.memory": options.memory_bytes}
         if not options.uses_defaults:
             settings |= _SCENARIO_SETTINGS | (_COMPACTION_SETTINGS if options.is_compacted else {})
@@ -121,6 +123,8 @@ class Testbed:
         if self.target.is_compacted:
             self.session.compact_dataset()
         load.record_final_state(self.session, lambda: self._find_surplus_files() + find_corrupt_files())
+        for deletion in read_deletions(self.cluster.log_directory):
+            self.history.record_event("deletion", get_time(), replica_count=self._replica_count, **deletion)
 
     def _find_surplus_files(self) -> list[str]:
         """Compare the disks with the catalog: one file per replica of a live tile, and nothing else."""

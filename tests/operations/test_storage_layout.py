@@ -17,9 +17,8 @@ def hosts(distribution: Path, tmp_path: Path) -> Iterator[tuple[Deployment, list
     """A deployment, and its four storage hosts with two disks each and no rack labels."""
     deployment = Deployment(distribution, tmp_path)
     try:
-        # The loss of one of two racks is an outage, for which repair waits.
-        deployment.add_host("coordinator").arguments = "outage_timeout_seconds=10"
-        deployment.add_host("compute")
+        for role in ("coordinator", "compute"):
+            deployment.add_host(role)
         storage_hosts = [deployment.add_storage_host(["disk1", "disk2"]) for _ in range(4)]
         deployment.start_nodes(*deployment.nodes)
         deployment.generate_tiles("swath", f"0:{TILE_COUNT}")

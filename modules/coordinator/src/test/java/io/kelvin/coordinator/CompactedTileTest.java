@@ -40,7 +40,7 @@ class CompactedTileTest {
   }
 
   @Test
-  void repeatedIngestConfirmsEachCopyOfASegmentOnce() {
+  void everyRepeatedIngestConfirmsBothCopies() {
     cluster.network.requestDelayMillis =
         call -> {
           confirmationCount += call.method().equals(BlobMethods.CONFIRM_BLOB) ? 1 : 0;
@@ -53,7 +53,14 @@ class CompactedTileTest {
       assertEquals(
           replicas.stream().map(node -> node.id).toList(), acknowledgement.getReplicaNodeIdsList());
     }
-    assertEquals(2, confirmationCount);
+    assertEquals(2 * TILE_COUNT, confirmationCount);
+  }
+
+  @Test
+  void repeatedIngestIsNotAcknowledgedByAnEarlierConfirmation() {
+    cluster.await(placeAgain("tile-1"));
+    replicas.forEach(node -> node.corruptTiles.add(segmentId));
+    cluster.awaitFailure(ErrorCode.UNAVAILABLE, placeAgain("tile-1"));
   }
 
   @Test

@@ -25,6 +25,7 @@ import io.kelvin.protocol.proto.SegmentRecord;
 import io.kelvin.protocol.proto.TileUpload;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -257,6 +258,36 @@ final class CompactionTest {
 
     cluster.storageNodes.forEach(node -> node.freeDiskBytes = 1 << 20);
     assertEquals(0, compactDataset().uncompactedTileCount());
+  }
+
+  @Test
+  void purgedTilesLeaveFullDisksWithoutARequest() {
+    startCluster(true, AMPLE_SPACE_BYTES, 60);
+    compactDataset();
+    cluster.loop.runFor(5_000);
+    for (FakeNode node : cluster.storageNodes) {
+      // Only the reserve, an eighth of the disk, is left.
+      node.capacityBytes = node.tiles.size() * FakeNode.TILE_HEADER.getLength() * 8 / 7;
+    }
+    cluster.loop.runFor(5_000);
+    cluster.awaitFailure(ErrorCode.DISK_FULL, cluster.placeTile(cluster.createUpload("new", "01")));
+    DeleteTile.Builder deletion =
+        DeleteTile.newBuilder().setDataset(DATASET).setTileId("tile-0").setRequestId("deletion");
+    cluster.await(cluster.getLeader().term().submit(Command.newBuilder().setDeleteTile(deletion)));
+    cluster.loop.runFor(TestCluster.RETENTION_MILLIS + 30_000);
+    assertEquals(59 * 50, getLayout().getSegmentReadingCount());
+    assertEquals(0, getLayout().getRetiredFileCount());
+    assertTrue(compactor.requests.getLast().getBuild().getUsesRewriteReserve());
+  }
+
+  @Test
+  void segmentsAvoidNodesInMaintenance() {
+    startCluster(false, AMPLE_SPACE_BYTES, 20);
+    FakeNode node = cluster.storageNodes.getFirst();
+    cluster.await(
+        cluster.getLeader().membership().setMaintenance(cluster.getMember(node), 600_000));
+    assertEquals(0, compactDataset().uncompactedTileCount());
+    assertEquals(Set.of(), node.tiles);
   }
 
   @Test

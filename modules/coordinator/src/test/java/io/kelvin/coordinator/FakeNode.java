@@ -101,6 +101,7 @@ final class FakeNode {
 
   long borrowedBytes;
   long evictableDiskBytes;
+  long rewriteReserveBytes;
   long heartbeatDelayMillis;
 
   /** The drivers of this node report that it cannot hold their plans. */
@@ -194,6 +195,7 @@ final class FakeNode {
     serve(transport, BlobMethods.COPY_BLOB, this::copyBlob);
     serve(transport, BlobMethods.STAT_BLOB, this::statBlob);
     serve(transport, BlobMethods.CONFIRM_BLOB, this::confirmBlob);
+    serve(transport, BlobMethods.CONFIRM_MEMBER, request -> confirmBlob(request.getBlob()));
     serve(transport, BlobMethods.PING, request -> request);
     serve(transport, BlobMethods.ECHO, request -> request);
     transport.register(
@@ -258,7 +260,9 @@ final class FakeNode {
             .setLineage(lineage)
             .setCatalogPosition(position)
             .setStoredBytes(storedBytes)
-            .setFreeDiskBytes(Math.clamp(capacityBytes - storedBytes, 0, freeDiskBytes))
+            .setFreeDiskBytes(
+                Math.clamp(capacityBytes - storedBytes - rewriteReserveBytes, 0, freeDiskBytes))
+            .setRewriteDiskBytes(Math.clamp(capacityBytes - storedBytes, 0, freeDiskBytes))
             .setEvictableDiskBytes(evictableDiskBytes)
             .setHasDiskFault(hasDiskFault)
             .setHasCertificateFault(hasCertificateFault)
@@ -278,6 +282,7 @@ final class FakeNode {
               if (failure == null && process.equals(info)) {
                 lineage = response.hasLineage() ? response.getLineage() : lineage;
                 hasBeenLive |= response.getIsLive();
+                rewriteReserveBytes = response.getRewriteReserveBytes();
                 probeAddressCount = response.getStorageProbeAddressesCount();
                 response.getEndedQueryIdsList().forEach(reservations::remove);
               }

@@ -10,10 +10,13 @@ import io.kelvin.coordinator.term.AbsenceTimeouts;
 import io.kelvin.coordinator.term.CompactionOptions;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
+import io.kelvin.protocol.BlobMethods;
 import io.kelvin.protocol.FeatureLevels;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Absences that the leader waits out: power cuts, maintenance, and an unmounted disk. */
 class OutageTest {
@@ -46,8 +49,9 @@ class OutageTest {
   void repairWaitsForEveryLateNodeOfAPowerCutUntilTheTimeout() {
     cluster.ingestTiles(TILE_COUNT);
     List<FakeNode> lateNodes = cluster.storageNodes.subList(0, 3);
-    lateNodes.forEach(FakeNode::kill);
+    cluster.storageNodes.forEach(FakeNode::kill);
     cluster.electLeader(1);
+    cluster.storageNodes.subList(3, 6).forEach(FakeNode::start);
     cluster.loop.runFor(120_000);
     lateNodes.subList(1, 3).forEach(FakeNode::start);
     cluster.loop.runFor(400_000);
@@ -58,6 +62,107 @@ class OutageTest {
     cluster.loop.runFor(120_000);
     assertFalse(cluster.getLeader().membership().isAwaited(lastNode));
     cluster.assertReplication(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, false", "4, true", "5, false", "5, true"})
+  void repairDoesNotWaitForALostRack(int lostCount, boolean isLeaderLost) {
+    TestCluster racks = createRacks(lostCount);
+    racks.storageNodes.subList(0, lostCount).forEach(FakeNode::kill);
+    if (isLeaderLost) {
+      racks.electLeader(1);
+    }
+    racks.loop.runFor(30_000);
+    racks.assertReplication(2);
+  }
+
+  @Test
+  void restartAfterTheLossOfARackIsNoPowerCut() {
+    TestCluster racks = createRacks(4);
+    List<FakeNode> survivors = racks.storageNodes.subList(4, 8);
+    survivors.forEach(node -> node.isCopyFailing = true);
+    racks.storageNodes.subList(0, 4).forEach(FakeNode::kill);
+    racks.loop.runFor(15_000);
+    survivors.getFirst().kill();
+    racks.loop.runFor(4_000);
+    survivors.getFirst().start();
+    survivors.forEach(node -> node.isCopyFailing = false);
+    racks.loop.runFor(30_000);
+    racks.assertReplication(2);
+  }
+
+  @Test
+  void repairWaitsForARackThatBootsLate() {
+    TestCluster racks = createRacks(4);
+    racks.storageNodes.forEach(FakeNode::kill);
+    racks.electLeader(1);
+    racks.storageNodes.subList(4, 8).forEach(FakeNode::start);
+    racks.loop.runFor(120_000);
+    assertEquals(0, racks.storageNodes.stream().mapToInt(node -> node.copyCount).sum());
+  }
+
+  @Test
+  void nodesThatDiedBeforeAnElectionAreNoPowerCut() {
+    cluster.ingestTiles(TILE_COUNT);
+    for (FakeNode node : cluster.storageNodes.subList(0, 3)) {
+      node.kill();
+      cluster.loop.runFor(30_000);
+    }
+    cluster.electLeader(1);
+    cluster.storageNodes.get(3).kill();
+    cluster.loop.runFor(30_000);
+    cluster.assertReplication(2);
+  }
+
+  @Test
+  void repairDoesNotWaitForTwoOfFourNodes() {
+    TestCluster four = createCluster(4);
+    four.ingestTiles(TILE_COUNT);
+    four.storageNodes.subList(0, 2).forEach(FakeNode::kill);
+    four.loop.runFor(30_000);
+    assertEquals(four.storageNodes.get(2).tiles, four.storageNodes.get(3).tiles);
+  }
+
+  @Test
+  void unverifiedReplicasStayMarkedAcrossElections() {
+    TestCluster pair = createCluster(2);
+    pair.ingestTiles(1_000);
+    FakeNode node = pair.storageNodes.getFirst();
+    Set<Long> blobIds = Set.copyOf(node.tiles);
+    long lastBlobId = node.tiles.last();
+    node.isCopyFailing = true;
+    node.tiles.clear();
+    node.start();
+    pair.loop.runFor(10_000);
+    node.tiles.addAll(blobIds);
+    node.corruptTiles.add(lastBlobId);
+    node.start();
+    pair.loop.runUntil(
+        () -> node.startupReadCount > 0 && pair.getState(node) == Node.State.LIVE, 10_000);
+    node.isCopyFailing = false;
+    pair.network.responseDelayMillis =
+        call -> call.method().equals(BlobMethods.CONFIRM_BLOB) ? 200 : 1;
+    // No term is long enough for all files.
+    for (int term = 1; term <= 12; term++) {
+      pair.electLeader(term % 3);
+      pair.loop.runFor(30_000);
+      assertTrue(node.hasIntactTile(lastBlobId) || pair.countUnderReplicatedTiles() > 0);
+    }
+    assertTrue(node.hasIntactTile(lastBlobId));
+    assertEquals(0, pair.countUnderReplicatedTiles());
+  }
+
+  /**
+   * Returns eight nodes with tiles, of which the first {@code firstCount} have a rack of their own.
+   */
+  private static TestCluster createRacks(int firstCount) {
+    TestCluster racks = createCluster(0);
+    for (int index = 0; index < 8; index++) {
+      racks.addStorageNode("host-" + index, index < firstCount ? "first" : "second");
+    }
+    racks.loop.runFor(1_000);
+    racks.ingestTiles(TILE_COUNT);
+    return racks;
   }
 
   @Test

@@ -116,6 +116,16 @@ record ColumnDescriptor(
         descriptor.hasFloat32Values);
   }
 
+  /** Passes over what {@link #readUnnamed} reads, without the Vector API. */
+  static void skipUnnamed(ByteReader input, int column) {
+    input.readUnsignedByte();
+    boolean isScaled = (input.readUnsignedByte() & UNSCALED) == 0;
+    input.readSlice(Short.BYTES + (isScaled ? 2 * Double.BYTES : 0));
+    if (hasText(column, SegmentTable.FORMAT_VERSION)) {
+      input.readString();
+    }
+  }
+
   static ColumnDescriptor readFrom(ByteReader input, int column, int version) {
     return readFrom(input, column, version, null);
   }

@@ -28,6 +28,11 @@ public final class BlobWriter {
 
     /** Returns the CRC32C of the whole blob; called after the last bytes have been read. */
     int getChecksum();
+
+    /** Returns PutBlobRequest.uses_rewrite_reserve. */
+    default boolean usesRewriteReserve() {
+      return false;
+    }
   }
 
   private static final int PIECE_LENGTH = 1 << 20;
@@ -177,7 +182,11 @@ public final class BlobWriter {
   private CompletableFuture<Envelope<PutBlobResponse>> sendPiece(long offset, Payload piece) {
     long totalLength = source.getLength();
     PutBlobRequest.Builder request =
-        PutBlobRequest.newBuilder().setBlob(blob).setOffset(offset).setTotalLength(totalLength);
+        PutBlobRequest.newBuilder()
+            .setBlob(blob)
+            .setOffset(offset)
+            .setTotalLength(totalLength)
+            .setUsesRewriteReserve(source.usesRewriteReserve());
     if (offset + piece.getLength() == totalLength) {
       request.setChecksum(source.getChecksum());
     }

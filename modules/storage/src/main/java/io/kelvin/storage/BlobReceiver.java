@@ -81,7 +81,10 @@ final class BlobReceiver {
       }
       if (incoming == null) {
         length = request.getTotalLength();
-        incoming = createIncomingBlob();
+        incoming =
+            request.getUsesRewriteReserve()
+                ? new IncomingBlob(key, length, context.store().createRewriteDraft(length))
+                : createIncomingBlob();
       }
       checkSame(length == request.getTotalLength());
       incoming.add(request.getOffset(), piece.getBuffer(), request.getChecksum());

@@ -6,6 +6,7 @@ import io.kelvin.cluster.NodeRuntime;
 import io.kelvin.cluster.Setting;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
+import io.kelvin.format.TileIndex;
 import io.kelvin.protocol.BlobMethods;
 import io.kelvin.protocol.PeerProber;
 import io.kelvin.protocol.proto.AdmitBlobRequest;
@@ -14,6 +15,7 @@ import io.kelvin.protocol.proto.BlobCopy;
 import io.kelvin.protocol.proto.BlobId;
 import io.kelvin.protocol.proto.BlobKind;
 import io.kelvin.protocol.proto.ConfirmBlobResponse;
+import io.kelvin.protocol.proto.ConfirmMemberRequest;
 import io.kelvin.protocol.proto.CopyBlobRequest;
 import io.kelvin.protocol.proto.DiskQueueUsage;
 import io.kelvin.protocol.proto.Empty;
@@ -34,9 +36,12 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.zip.CRC32C;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Serves {@link BlobMethods} from a blob store, on storage nodes and compute nodes alike. */
 public final class BlobService {
+  private static final Logger LOG = LoggerFactory.getLogger(BlobService.class);
   private static final int MAX_OPEN_TILES = 8192;
   private static final int MAX_OPEN_RESULTS = 64;
   private static final int STORAGE_TILE_THREADS = 8;
@@ -73,6 +78,7 @@ public final class BlobService {
     register(BlobMethods.PING_BACK, request -> PeerProber.pingCaller(context.transport(), request));
     register(BlobMethods.COPY_BLOB, this::copy);
     register(BlobMethods.CONFIRM_BLOB, this::confirmBlob);
+    register(BlobMethods.CONFIRM_MEMBER, this::confirmMember);
     register(
         BlobMethods.VERIFY_BLOB,
         request -> verify(BlobKey.of(request.getBlob())).thenApply(_ -> empty));
@@ -204,6 +210,7 @@ public final class BlobService {
         .setIsDiskSlow(isDiskSlow)
         .setUnverifiedAgeMillis(unverifiedAgeMillis.getAsLong())
         .setFreeDiskBytes(hasDiskFault ? 0 : context.store().getFreeBytes())
+        .setRewriteDiskBytes(hasDiskFault ? 0 : context.store().getRewriteBytes())
         .setTileReserveBytes(context.store().getTileReserveBytes())
         .setEvictableDiskBytes(context.store().getEvictableBytes())
         .setStoredBytes(context.store().getStoredBytes());
@@ -291,12 +298,35 @@ public final class BlobService {
                     ErrorCode.NOT_FOUND,
                     context.self().getNodeId() + " has no intact copy of " + key);
               }
+              if (key.isTile()) {
+                LOG.info("read the tile blob {} in full", Long.toHexString(key.id()));
+              }
               return ConfirmBlobResponse.newBuilder()
                   .setCopy(context.self())
                   .setInfo(statBlob(blob))
                   .build();
             },
             context.getExecutor(key.kind()));
+  }
+
+  private CompletableFuture<ConfirmBlobResponse> confirmMember(ConfirmMemberRequest request) {
+    BlobKey key = BlobKey.of(request.getBlob());
+    int indexLength = Math.clamp(request.getIndexLength(), 0, TileIndex.MAX_INDEX_BYTES);
+    MemberVerification verification =
+        new MemberVerification(context.store(), key, indexLength, request.getMemberVersion());
+    return verifier
+        .runInQueue(key, verification, IoClass.REPAIR)
+        .thenCompose(
+            isIntact -> {
+              BlobStore.Info info = verification.getInfo();
+              if (!isIntact || info == null) {
+                return confirmBlob(request.getBlob());
+              }
+              ConfirmBlobResponse.Builder response =
+                  ConfirmBlobResponse.newBuilder().setCopy(context.self());
+              response.getInfoBuilder().setLength(info.length()).setChecksum(info.checksum());
+              return CompletableFuture.completedFuture(response.build());
+            });
   }
 
   /** Writes in pieces, because the JDK copies each heap buffer to a direct one that it keeps. */

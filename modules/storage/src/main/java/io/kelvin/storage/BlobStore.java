@@ -76,6 +76,11 @@ public interface BlobStore {
    */
   Draft createTileDraft(BlobKey key, long length);
 
+  /** Like {@link #createDraft}, but may take {@link #getRewriteBytes}. */
+  default Draft createRewriteDraft(long length) {
+    return createDraft(length);
+  }
+
   /** Like {@link #createDraft}, but for a slice pack, which may not take the tile reserve. */
   Draft createPackDraft(long length);
 
@@ -113,6 +118,16 @@ public interface BlobStore {
   /** Reads a file of a tile whatever its damage, or returns null if there is none of that kind. */
   @Nullable FileBytes readFile(BlobFileKind fileKind, Range range);
 
+  /** Reads a range of a stored tile past the page cache. Returns null unless it has every byte. */
+  default @Nullable ByteBuffer readUncached(Range range, DiskMeter meter) {
+    FileBytes file = readFile(BlobFileKind.BLOB_FILE_KIND_STORED, range);
+    return file != null
+            && file.unreadableIndices().isEmpty()
+            && file.bytes().remaining() == range.length()
+        ? file.bytes()
+        : null;
+  }
+
   /** Like {@link #getStoredLength}, for the tile's partial file, or else its quarantined one. */
   long getQuarantinedLength(BlobKey key);
 
@@ -144,6 +159,14 @@ public interface BlobStore {
 
   /** Returns how many more bytes the store accepts. */
   long getFreeBytes();
+
+  /** Keeps this much space from everything but the segments whose compactions free space. */
+  default void setRewriteReserveBytes(long reserveBytes) {}
+
+  /** Returns {@link #getFreeBytes}, and what is left of that reserve. */
+  default long getRewriteBytes() {
+    return getFreeBytes();
+  }
 
   /** Returns how many free bytes slice packs must leave, so that results cannot block ingest. */
   long getTileReserveBytes();

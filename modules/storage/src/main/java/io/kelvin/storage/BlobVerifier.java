@@ -67,16 +67,20 @@ final class BlobVerifier {
    * disk. Only a tile that is or was damaged is then verified at full speed.
    */
   CompletableFuture<BlobStore.Condition> verifyInQueue(BlobKey key, IoClass ioClass) {
-    BlobStore.Verification verification = context.store().startVerification(key);
-    CompletableFuture<Boolean> isHealthy = new CompletableFuture<>();
-    verifyNextPiece(key, verification, ioClass, isHealthy);
-    return isHealthy
-        .whenComplete((_, _) -> verification.close())
+    return runInQueue(key, context.store().startVerification(key), ioClass)
         .thenCompose(
             isIntact ->
                 isIntact
                     ? CompletableFuture.completedFuture(BlobStore.Condition.INTACT)
                     : verifyAgain(key));
+  }
+
+  /** Returns whether {@code verification} finds no damage. It changes and reports nothing. */
+  CompletableFuture<Boolean> runInQueue(
+      BlobKey key, BlobStore.Verification verification, IoClass ioClass) {
+    CompletableFuture<Boolean> isHealthy = new CompletableFuture<>();
+    verifyNextPiece(key, verification, ioClass, isHealthy);
+    return isHealthy.whenComplete((_, _) -> verification.close());
   }
 
   /** Returns the outcome of a verification that starts after this call. */

@@ -66,6 +66,8 @@ public final class FileBlobStore implements BlobStore, AutoCloseable {
   /** Whether the probe could create no file for lack of space, as when no inode is left. */
   private volatile boolean isFileCreationFailing;
 
+  private volatile long rewriteReserveBytes;
+
   /** Opens the store, removes earlier drafts, and restores quarantined tiles that are intact. */
   public FileBlobStore(Path directory, Limits limits, PayloadPool pool) {
     this.directory = directory;
@@ -117,9 +119,17 @@ public final class FileBlobStore implements BlobStore, AutoCloseable {
     return createDraft(length, 0, replacesFile ? length : 0);
   }
 
-  private Draft createDraft(long length, long reserveBytes, long replacedBytes) {
+  @Override
+  public Draft createRewriteDraft(long length) {
     synchronized (draftBytes) {
-      long freeBytes = Math.max(0, getFreeBytes() - reserveBytes) + replacedBytes;
+      return createDraft(length, 0, getRewriteBytes() - getFreeBytes());
+    }
+  }
+
+  /** {@code extraBytes} are available besides the free ones. */
+  private Draft createDraft(long length, long reserveBytes, long extraBytes) {
+    synchronized (draftBytes) {
+      long freeBytes = Math.max(0, getFreeBytes() - reserveBytes) + extraBytes;
       if (length > freeBytes) {
         throw new KelvinException(
             ErrorCode.DISK_FULL,
@@ -186,6 +196,26 @@ public final class FileBlobStore implements BlobStore, AutoCloseable {
       unreadableIndices.set(0, range.length());
       return new FileBytes(ByteBuffer.allocate(range.length()), unreadableIndices);
     }
+  }
+
+  @Override
+  public @Nullable ByteBuffer readUncached(Range range, DiskMeter meter) {
+    Path path = getShard(range.key()).getPath(range.key());
+    long start = BlobFile.HEADER_LENGTH + range.offset();
+    ByteBuffer bytes = ByteBuffer.allocate(range.length());
+    try (RunningReads.Read running = runningReads.startRead();
+        DirectReader reader = new DirectReader()) {
+      for (Extent read : Extent.planReads(List.of(new Extent(start, start + range.length())))) {
+        ByteBuffer direct = reader.tryRead(path, read);
+        running.recordProgress();
+        meter.recordRead(read.getLength(), read.start() <= start);
+        if (direct == null) {
+          return readAfterEviction(path, range);
+        }
+        bytes.put(direct.position((int) Math.max(0, start - read.start())));
+      }
+    }
+    return bytes.flip();
   }
 
   @Override
@@ -310,6 +340,16 @@ public final class FileBlobStore implements BlobStore, AutoCloseable {
   }
 
   @Override
+  public void setRewriteReserveBytes(long reserveBytes) {
+    rewriteReserveBytes = reserveBytes;
+  }
+
+  @Override
+  public long getRewriteBytes() {
+    return isFileCreationFailing ? 0 : Math.max(0, getRemainingBytes() + rewriteReserveBytes);
+  }
+
+  @Override
   public long getEvictableBytes() {
     return Math.max(0, resultBytes.get() + Math.min(0, getRemainingBytes()));
   }
@@ -395,6 +435,16 @@ public final class FileBlobStore implements BlobStore, AutoCloseable {
     }
   }
 
+  /** For a file system without direct I/O. */
+  private @Nullable ByteBuffer readAfterEviction(Path path, Range range) {
+    try (FileChannel channel = FileChannel.open(path)) {
+      PageCache.evictFile(channel);
+    } catch (IOException _) {
+      return null;
+    }
+    return BlobStore.super.readUncached(range, DiskMeter.NONE);
+  }
+
   private Path createDraftPath() {
     return draftDirectory.resolve("draft-" + draftCount.incrementAndGet());
   }
@@ -429,7 +479,7 @@ public final class FileBlobStore implements BlobStore, AutoCloseable {
     }
     long diskBytes = directory.toFile().getUsableSpace() - limits.minFreeDiskBytes();
     long quotaBytes = limits.maxStoredBytes() - getStoredBytes();
-    return Math.min(diskBytes, quotaBytes) - draftBytes.get();
+    return Math.min(diskBytes, quotaBytes) - draftBytes.get() - rewriteReserveBytes;
   }
 
   /** Returns {@code condition}, once reads no longer use a file that it has outdated. */

@@ -29,9 +29,16 @@ final class IncomingBlob implements AutoCloseable {
   private OptionalInt expectedChecksum = OptionalInt.empty();
 
   IncomingBlob(BlobStore store, BlobKey key, long length) {
+    this(
+        key,
+        length,
+        key.isTile() ? store.createTileDraft(key, length) : store.createPackDraft(length));
+  }
+
+  IncomingBlob(BlobKey key, long length, BlobStore.Draft draft) {
     this.key = key;
     this.length = length;
-    draft = key.isTile() ? store.createTileDraft(key, length) : store.createPackDraft(length);
+    this.draft = draft;
   }
 
   /** Adds a piece; {@code checksum} is that of the blob, and is read only with its last bytes. */

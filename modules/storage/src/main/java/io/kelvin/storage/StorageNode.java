@@ -42,7 +42,10 @@ public final class StorageNode {
                     .createHeartbeat(runtime.getInfo())
                     .setCatalogPosition(witness.getPosition())
                     .build(),
-            witness::applyResponse);
+            response -> {
+              witness.applyResponse(response);
+              blobs.getContext().store().setRewriteReserveBytes(response.getRewriteReserveBytes());
+            });
     runtime.startHeartbeats(heartbeats);
     Executor probeThreads = runtime.createThreadPool("disk-probe", DiskMonitor.THREAD_COUNT);
     new DiskMonitor(blobs, probeThreads, heartbeats).start();

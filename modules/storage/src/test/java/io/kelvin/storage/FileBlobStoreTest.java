@@ -216,4 +216,17 @@ class FileBlobStoreTest {
     }
     return key;
   }
+
+  @Test
+  void onlyARewriteTakesTheReserveAndItKeepsTheLimit(@TempDir Path storeDirectory) {
+    try (TestNode node = new TestNode(storeDirectory, 10_000, null)) {
+      node.store.setRewriteReserveBytes(4_000);
+      try (BlobStore.Draft _ = node.store.createDraft(6_000)) {
+        assertThrows(KelvinException.class, () -> node.store.createDraft(1));
+        assertThrows(KelvinException.class, () -> node.store.createPackDraft(1));
+        assertThrows(KelvinException.class, () -> node.store.createRewriteDraft(4_001));
+        node.store.createRewriteDraft(4_000).close();
+      }
+    }
+  }
 }

@@ -17,6 +17,7 @@ import io.kelvin.format.SegmentWriter;
 import io.kelvin.format.TileIndex;
 import io.kelvin.protocol.BlobHeader;
 import io.kelvin.protocol.BlobMethods;
+import io.kelvin.protocol.proto.ConfirmMemberRequest;
 import io.kelvin.protocol.proto.SalvageBlobRequest;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -26,8 +27,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -61,6 +64,50 @@ class SegmentSalvageTest {
   void stopNodes() {
     first.close();
     second.close();
+  }
+
+  @Test
+  void confirmationOfAMemberFindsDamageInExactlyItsBlocks() throws IOException {
+    try (IncomingBlob blob = new IncomingBlob(first.store, KEY, SEGMENT.length)) {
+      blob.add(0, ByteBuffer.wrap(SEGMENT), TestNode.computeChecksum(SEGMENT));
+      blob.publish(true);
+    }
+    Path path = first.listFiles("tiles").getFirst();
+    ConfirmMemberRequest request =
+        ConfirmMemberRequest.newBuilder()
+            .setBlob(KEY.toMessage())
+            .setIndexLength(INDEX.getIndexLength())
+            .setMemberVersion(2)
+            .build();
+    Map<Integer, Boolean> isNeededByOffset =
+        new TreeMap<>(
+            Map.of(
+                30,
+                true,
+                BlobHeader.LENGTH + INDEX.getIndexLength() / 2,
+                true,
+                FILE.length - 1,
+                false));
+    for (int chunk = 0; chunk < INDEX.getChunkCount(); chunk += 5) {
+      for (int column = 0; column < INDEX.getColumnCount(); column++) {
+        if (INDEX.getLength(chunk, column) > 0) {
+          isNeededByOffset.put(
+              BlobHeader.LENGTH + INDEX.getOffset(chunk, column),
+              INDEX.getMemberVersion(chunk) == 2);
+        }
+      }
+    }
+    assertTrue(isNeededByOffset.values().stream().filter(isNeeded -> isNeeded).count() > 2);
+    for (Map.Entry<Integer, Boolean> damage : isNeededByOffset.entrySet()) {
+      Files.write(path, overwriteRange(FILE, damage.getKey(), 1));
+      ErrorCode code =
+          second
+              .call(first, BlobMethods.CONFIRM_MEMBER, request)
+              .handle(
+                  (_, failure) -> failure == null ? null : KelvinException.from(failure).getCode())
+              .join();
+      assertEquals(damage.getValue() ? ErrorCode.NOT_FOUND : null, code, damage.toString());
+    }
   }
 
   @Test

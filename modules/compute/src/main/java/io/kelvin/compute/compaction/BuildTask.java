@@ -230,7 +230,12 @@ final class BuildTask {
             checksum.update(bytes.duplicate());
             file.writeRange(offset, bytes);
           });
-      return new SegmentReplication(context, file, writer.getLength(), (int) checksum.getValue());
+      return new SegmentReplication(
+          context,
+          file,
+          writer.getLength(),
+          (int) checksum.getValue(),
+          task.getUsesRewriteReserve());
     }
 
     /**

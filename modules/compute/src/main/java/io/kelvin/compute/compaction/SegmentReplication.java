@@ -19,7 +19,8 @@ import java.util.concurrent.CompletableFuture;
  * Stores the copies of a verified segment, and compares their headers. The leader has them read in
  * full before it deletes the inputs.
  */
-record SegmentReplication(TaskContext context, Spool file, int length, int checksum)
+record SegmentReplication(
+    TaskContext context, Spool file, int length, int checksum, boolean usesRewriteReserve)
     implements BlobWriter.Source {
   private static final long PIECE_TIMEOUT_MILLIS = 60_000;
   private static final long PROBE_INTERVAL_MILLIS = 2_000;

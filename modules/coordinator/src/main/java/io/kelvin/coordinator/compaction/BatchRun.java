@@ -234,6 +234,7 @@ final class BatchRun {
         BuildSegmentsTask.newBuilder()
             .setDataset(dataset)
             .setTranscodes(term.getCatalog().getFeatureLevel() >= FeatureLevels.TILE_FORMAT_4)
+            .setUsesRewriteReserve(InputFile.canUseReserve(files))
             .setCompactionId(compactionId)
             .addAllConsumedBlobIds(listInputBlobIds())
             .setSegmentCount(segmentCount);
@@ -258,7 +259,12 @@ final class BatchRun {
     BuildSegmentsTask.Output.Builder output =
         BuildSegmentsTask.Output.newBuilder().setPlan(plan).setBlobId(blobId);
     for (NodeInfo target :
-        context.placement().chooseTargets(plan.getInputBytes(), tasks.getFailedTargetAddresses())) {
+        context
+            .placement()
+            .chooseTargets(
+                plan.getInputBytes(),
+                InputFile.canUseReserve(files),
+                tasks.getFailedTargetAddresses())) {
       group.blobIdsByTarget.computeIfAbsent(target, _ -> new ArrayList<>()).add(blobId);
       output.addTargetAddresses(target.getAddress());
     }

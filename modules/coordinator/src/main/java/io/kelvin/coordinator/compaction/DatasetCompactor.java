@@ -52,6 +52,7 @@ final class DatasetCompactor {
   private boolean hasPassFailed;
   private int failureCount;
   private long nextScanMillis;
+  private long nextUrgentScanMillis = Long.MIN_VALUE;
   private int rebuildCount;
   private long nextRebuildMillis = Long.MIN_VALUE;
 
@@ -130,11 +131,10 @@ final class DatasetCompactor {
   /** Starts what can start now. */
   void advance() {
     while (!pendingBatches.isEmpty() && runningBatches.size() < MAX_RUNNING_BATCH_COUNT) {
-      long batchBytes = InputFile.sumLengths(pendingBatches.getFirst());
-      waitingReason = context.space().findObstacle(batchBytes).orElse(null);
+      waitingReason = context.space().findObstacle(pendingBatches.getFirst()).orElse(null);
       if (waitingReason == null) {
         startBatch(new BatchRun(context, dataset, pendingBatches.removeFirst(), Set.of()));
-      } else if (context.space().exceedsFreeSpace(batchBytes)) {
+      } else if (context.space().exceedsFreeSpace(pendingBatches.getFirst())) {
         pendingBatches.clear();
         nextScanMillis = term.getMillis() + FULL_DISK_DELAY_MILLIS;
       } else {
@@ -142,7 +142,7 @@ final class DatasetCompactor {
       }
     }
     if (!isPassRunning()
-        && term.getMillis() >= nextScanMillis
+        && (term.getMillis() >= nextScanMillis || isRewriteUrgent())
         && (request != null || context.getOptions().isBackground())) {
       startPass();
     }
@@ -168,6 +168,14 @@ final class DatasetCompactor {
         error);
   }
 
+  /** Uploads are refused, or soon will be, while segments hold the space of purged tiles. */
+  private boolean isRewriteUrgent() {
+    return failureCount == 0
+        && term.getMillis() >= nextUrgentScanMillis
+        && term.getCatalog().getFileLayout(dataset).getStaleSegmentCount() > 0
+        && context.space().isShortOfSpace();
+  }
+
   private boolean isPassRunning() {
     return isScanning || !pendingBatches.isEmpty() || !runningBatches.isEmpty();
   }
@@ -178,6 +186,7 @@ final class DatasetCompactor {
 
   private void startPass() {
     isScanning = true;
+    nextUrgentScanMillis = term.getMillis() + FULL_DISK_DELAY_MILLIS;
     hasPassFailed = false;
     Request served = request;
     long maxVersion = served == null ? Long.MAX_VALUE : served.maxVersion();
@@ -188,7 +197,7 @@ final class DatasetCompactor {
         .rollbackCheck()
         .awaitClearance(ErrorCode.UNAVAILABLE)
         .thenCompose(_ -> scan.listFiles())
-        .thenAccept(files -> queueBatches(createChooser(served).chooseBatches(files)))
+        .thenAccept(files -> queueBatches(chooseBatches(served, files)))
         .whenComplete(
             (_, failure) -> {
               isScanning = false;
@@ -208,6 +217,16 @@ final class DatasetCompactor {
     batches.stream()
         .limit(isReduced ? MAX_RUNNING_BATCH_COUNT : Long.MAX_VALUE)
         .forEach(pendingBatches::add);
+  }
+
+  private List<List<InputFile>> chooseBatches(@Nullable Request served, List<InputFile> files) {
+    BatchChooser chooser = createChooser(served);
+    List<InputFile> urgentFiles = context.space().selectUrgentRewrites(files);
+    return urgentFiles.isEmpty()
+        ? chooser.chooseBatches(files)
+        : new BatchChooser(
+                chooser.periodMillis(), chooser.maxBatchBytes(), Long.MAX_VALUE, Long.MAX_VALUE)
+            .chooseBatches(urgentFiles);
   }
 
   private BatchChooser createChooser(@Nullable Request served) {

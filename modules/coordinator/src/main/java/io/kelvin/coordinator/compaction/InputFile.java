@@ -13,6 +13,7 @@ import java.util.List;
  * @param timeMillis the time of its earliest reading
  * @param compactionId that of a segment, and 0 for a tile
  * @param hasPurgedMembers whether a segment has readings of tiles that are no longer retained
+ * @param retainedBytes estimates the length without those readings
  */
 record InputFile(
     long blobId,
@@ -21,7 +22,8 @@ record InputFile(
     int chunkCount,
     long timeMillis,
     long compactionId,
-    boolean hasPurgedMembers) {
+    boolean hasPurgedMembers,
+    long retainedBytes) {
 
   /** The value of SegmentRecord.member_end_versions for a member that is no longer retained. */
   static final long PURGED_END_VERSION = 0;
@@ -34,7 +36,8 @@ record InputFile(
         countChunks(tile.getSectionsList()),
         getMinTimeMillis(tile.getSectionsList()),
         0,
-        false);
+        false,
+        tile.getLength());
   }
 
   static InputFile of(SegmentRecord segment) {
@@ -45,7 +48,8 @@ record InputFile(
         countChunks(segment.getContent().getSectionsList()),
         getMinTimeMillis(segment.getContent().getSectionsList()),
         segment.getCompactionId(),
-        segment.getMemberEndVersionsList().contains(PURGED_END_VERSION));
+        segment.getMemberEndVersionsList().contains(PURGED_END_VERSION),
+        estimateRetainedBytes(segment));
   }
 
   /** Describes a file that the catalog has, even a retired one. */
@@ -65,12 +69,29 @@ record InputFile(
     return files.stream().mapToLong(InputFile::length).sum();
   }
 
+  /** Returns whether {@code files} are one segment whose rewrite frees space. */
+  static boolean canUseReserve(List<InputFile> files) {
+    return files.size() == 1 && files.getFirst().hasPurgedMembers();
+  }
+
   boolean isSegment() {
     return compactionId != 0;
   }
 
   long getPeriod(long periodMillis) {
     return Math.floorDiv(timeMillis, periodMillis);
+  }
+
+  private static long estimateRetainedBytes(SegmentRecord segment) {
+    double totalCount = 0;
+    double retainedCount = 0;
+    for (int member = 0; member < segment.getMemberEndVersionsCount(); member++) {
+      double readingCount = (double) segment.getContent().getMemberReadingCounts(member);
+      totalCount += readingCount;
+      retainedCount +=
+          segment.getMemberEndVersions(member) == PURGED_END_VERSION ? 0 : readingCount;
+    }
+    return (long) ((double) segment.getContent().getLength() * retainedCount / totalCount);
   }
 
   private static int countChunks(List<TileSection> sections) {

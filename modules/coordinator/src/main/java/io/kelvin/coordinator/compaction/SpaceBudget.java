@@ -3,6 +3,7 @@ package io.kelvin.coordinator.compaction;
 import io.kelvin.coordinator.replication.SegmentPlacement;
 import io.kelvin.coordinator.term.LeaderTerm;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 
@@ -47,14 +48,51 @@ final class SpaceBudget {
     return Math.clamp(spaceBytes, 1, getLimitBytes());
   }
 
+  /** Returns whether the free space is too small for an ordinary batch. */
+  boolean isShortOfSpace() {
+    return getFreeBytes() < getMaxBatchBytes();
+  }
+
+  /**
+   * Returns those of {@code files} whose rewrite has to free space before anything else is
+   * compacted: the emptiest segments that fit, and at least one. Returns none if there is enough
+   * space.
+   */
+  List<InputFile> selectUrgentRewrites(List<InputFile> files) {
+    List<InputFile> stale =
+        files.stream()
+            .filter(InputFile::hasPurgedMembers)
+            .sorted(
+                Comparator.comparingDouble(file -> (double) file.retainedBytes() / file.length()))
+            .toList();
+    long freeBytes = getFreeBytes();
+    if (!isShortOfSpace() && stale.stream().allMatch(file -> file.length() <= freeBytes)) {
+      return List.of();
+    }
+    List<InputFile> selected = new ArrayList<>();
+    long selectedBytes = 0;
+    for (InputFile file : stale) {
+      selectedBytes += file.length();
+      if (!selected.isEmpty() && selectedBytes > freeBytes) {
+        break;
+      }
+      selected.add(file);
+    }
+    return selected;
+  }
+
   /** Returns whether only more free space, or a smaller batch, lets a batch start. */
-  boolean exceedsFreeSpace(long batchBytes) {
-    return getHeldBytes() == 0 && batchBytes > getFreeBytes();
+  boolean exceedsFreeSpace(List<InputFile> batch) {
+    return getHeldBytes() == 0
+        && InputFile.sumLengths(batch) > getFreeBytes()
+        && !(InputFile.canUseReserve(batch)
+            && batch.getFirst().retainedBytes() < placement.getRewriteBytes());
   }
 
   /** Returns why a batch cannot start now. */
-  Optional<String> findObstacle(long batchBytes) {
-    if (exceedsFreeSpace(batchBytes)) {
+  Optional<String> findObstacle(List<InputFile> batch) {
+    long batchBytes = InputFile.sumLengths(batch);
+    if (exceedsFreeSpace(batch)) {
       return Optional.of("too few live storage nodes have free space");
     }
     long heldBytes = getHeldBytes();
@@ -66,7 +104,7 @@ final class SpaceBudget {
     return Optional.of(
         runningBytes > 0
             ? "another compaction is running"
-            : "the previous batch's inputs are kept for running queries, the catalog's backup or the repair of its segments");
+            : "the previous batch's inputs are kept for running queries, the catalog's backup, a maintenance, or the repair or verification of its segments");
   }
 
   void addRunningBytes(long byteCount) {

@@ -224,6 +224,7 @@ public record LeaderServices(
     return HeartbeatResponse.newBuilder()
         .addAllEndedQueryIds(endedQueryIds)
         .setStorageLatenessMillis((int) membership.getStorageLatenessMillis())
+        .setRewriteReserveBytes(replication.getSegmentPlacement().getReserveBytes(node))
         .addAllStorageProbeAddresses(membership.listStorageProbeAddresses(node))
         .setCatalogPosition(backups.getAcknowledgedPosition())
         .setIsLive(node.isLive() && node.getIncarnation() == request.getInfo().getIncarnation())

@@ -7,6 +7,7 @@ import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.BlobMethods;
+import io.kelvin.protocol.FeatureLevels;
 import io.kelvin.protocol.proto.BlobCopy;
 import io.kelvin.protocol.proto.BlobKind;
 import io.kelvin.protocol.proto.Command;
@@ -20,6 +21,7 @@ import io.kelvin.protocol.proto.RegisterNode;
 import io.kelvin.protocol.proto.RemoveNode;
 import io.kelvin.protocol.proto.SetDraining;
 import io.kelvin.protocol.proto.SetMaintenance;
+import io.kelvin.protocol.proto.SetUnverifiedReplicas;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -442,6 +444,19 @@ public final class Membership implements Admission.ComputeNodes {
         .whenComplete((_, _) -> node.pendingMaintenanceCount--);
   }
 
+  /** Sets NodeRecord.first_unverified_blob_id. Below its feature level, only this term has it. */
+  public CompletableFuture<Void> setFirstUnverifiedBlobId(Node node, long blobId) {
+    version += node.hasUnverifiedReplicas() == (blobId != 0) ? 0 : 1;
+    node.firstUnverifiedBlobId = blobId;
+    if (term.getCatalog().getFeatureLevel() < FeatureLevels.UNVERIFIED_REPLICAS) {
+      return CompletableFuture.completedFuture(null);
+    }
+    SetUnverifiedReplicas.Builder command =
+        SetUnverifiedReplicas.newBuilder().setNodeId(node.getId()).setFirstBlobId(blobId);
+    return term.submit(Command.newBuilder().setSetUnverifiedReplicas(command))
+        .thenAccept(result -> node.record = result.getNode());
+  }
+
   public CompletableFuture<Void> removeNode(Node node, Command.Builder command) {
     return term.submit(command.setRemoveNode(RemoveNode.newBuilder().setNodeId(node.getId())))
         .thenRun(
@@ -501,6 +516,9 @@ public final class Membership implements Admission.ComputeNodes {
     }
     node.heartbeat = heartbeat;
     node.heartbeatMillis = term.getMillis();
+    if (node.permits(Permission.READ)) {
+      node.lastLiveMillis = term.getMillis();
+    }
     if (node.isStorage()) {
       node.allowance.recordHeartbeat(detector.getObservedMillis(), detector.getIntervalMillis());
     }
@@ -566,15 +584,9 @@ public final class Membership implements Admission.ComputeNodes {
       node.isAwaited = isAwaited(node);
       version += node.isInMaintenance == wasInMaintenance && node.isAwaited == wasAwaited ? 0 : 1;
     }
-    // Nodes that an operator has announced, or that are long gone, are no sign of a power cut.
-    List<Node> absentNodes =
-        getNodes(
-            node ->
-                node.isStorage() && node.isAwaited && !node.isInMaintenance && !node.isDraining());
-    int presentCount = getNodes(Permission.READ.and(Node::isStorage)).size();
-    if (absentNodes.size() >= Math.max(2, presentCount)) {
-      absentNodes.forEach(node -> node.isInOutage = true);
-    }
+    // A node whose repair has begun is no sign of a power cut.
+    OutageDetector.markAbsentNodes(
+        getNodes(node -> node.isStorage() && (node.isLive() || isInRepairGrace(node))));
   }
 
   private void setState(Node node, Node.State state) {
@@ -583,12 +595,16 @@ public final class Membership implements Admission.ComputeNodes {
     }
     if (node.permits(Permission.READ)) {
       node.unavailableSinceMillis = term.getMillis();
+    } else if (state == Node.State.LIVE) {
+      node.availableSinceMillis = term.getMillis();
+      node.lastLiveMillis = term.getMillis();
     }
     node.hasFailedInventory =
         state != Node.State.LIVE && (node.hasFailedInventory || node.state == Node.State.STARTING);
     if (state == Node.State.LIVE) {
       node.interruptedStartCount = 0;
       node.isInOutage = false;
+      node.isAbsentSinceEarlierTerm = false;
     } else if (state == Node.State.DEAD && node.state == Node.State.STARTING) {
       node.interruptedStartCount++;
     }

@@ -50,8 +50,20 @@ public final class Node {
   /** Whether queries waited for the node at the last check. */
   boolean isAwaited;
 
-  /** Whether half of the storage nodes have been absent at once since the node was live. */
+  /** Whether {@link OutageDetector} has found a power cut since the node was live. */
   boolean isInOutage;
+
+  /** NodeRecord.first_unverified_blob_id, from the submission of its command on. */
+  long firstUnverifiedBlobId;
+
+  /** Whether the node was dead when the term began, or new, and has not been live since. */
+  boolean isAbsentSinceEarlierTerm;
+
+  /** The time of the latest heartbeat while the node was live, or at which the term began. */
+  long lastLiveMillis;
+
+  /** The time at which the node last became live after an absence, or at which the term began. */
+  long availableSinceMillis;
 
   /** The incarnation that has reported its shutdown, or 0. */
   long stoppedIncarnation;
@@ -63,6 +75,10 @@ public final class Node {
     this.record = record;
     this.state = state;
     unavailableSinceMillis = nowMillis;
+    lastLiveMillis = nowMillis;
+    isAbsentSinceEarlierTerm = state == State.DEAD;
+    availableSinceMillis = nowMillis;
+    firstUnverifiedBlobId = record.getFirstUnverifiedBlobId();
   }
 
   public NodeInfo getInfo() {
@@ -104,7 +120,8 @@ public final class Node {
         record.getIsDraining(),
         isInMaintenance(),
         heartbeat.getHasDiskFault(),
-        heartbeat.getHasCertificateFault());
+        heartbeat.getHasCertificateFault(),
+        hasUnverifiedReplicas());
   }
 
   public boolean permits(Permission permission) {
@@ -140,6 +157,14 @@ public final class Node {
 
   public boolean isInMaintenance() {
     return isInMaintenance || pendingMaintenanceCount > 0;
+  }
+
+  public boolean hasUnverifiedReplicas() {
+    return firstUnverifiedBlobId != 0;
+  }
+
+  public long getFirstUnverifiedBlobId() {
+    return firstUnverifiedBlobId;
   }
 
   public boolean hasPendingDrain() {

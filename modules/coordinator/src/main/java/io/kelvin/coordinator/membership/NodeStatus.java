@@ -8,13 +8,15 @@ package io.kelvin.coordinator.membership;
  * @param isInMaintenance whether an operator has announced its absence
  * @param hasDiskFault whether its disk fails writes or listings, although its tiles can be read
  * @param hasCertificateFault whether it reports that peers reject its TLS certificate
+ * @param hasUnverifiedReplicas whether only the headers of some of its replicas have been read
  */
 public record NodeStatus(
     Node.State liveness,
     boolean isDraining,
     boolean isInMaintenance,
     boolean hasDiskFault,
-    boolean hasCertificateFault) {
+    boolean hasCertificateFault,
+    boolean hasUnverifiedReplicas) {
 
   /** Returns the name in the cluster's status. Maintenance has a field of its own there. */
   public String getStateName() {

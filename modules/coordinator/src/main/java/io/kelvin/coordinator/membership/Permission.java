@@ -12,25 +12,26 @@ public enum Permission implements Predicate<Node> {
   READ(Condition.values()),
 
   /** Other nodes can open connections to it, so its tiles count as available. */
-  CONNECT(Condition.DRAINING, Condition.MAINTENANCE, Condition.DISK_FAULT),
+  CONNECT(Condition.DRAINING, Condition.MAINTENANCE, Condition.DISK_FAULT, Condition.UNVERIFIED),
 
   /** Repair counts its tiles as copies that exist now. */
-  COUNT_COPY(Condition.DRAINING, Condition.MAINTENANCE, Condition.CERTIFICATE_FAULT),
+  COUNT_COPY(
+      Condition.DRAINING, Condition.MAINTENANCE, Condition.CERTIFICATE_FAULT, Condition.UNVERIFIED),
 
   /** Its tiles count as replicas in the cluster's status, and for the removal of another node. */
   COUNT_REPLICA(Condition.DRAINING, Condition.MAINTENANCE),
 
   /** It takes new blobs or queries, if no better node does. */
-  SCHEDULE(Condition.MAINTENANCE, Condition.CERTIFICATE_FAULT),
+  SCHEDULE(Condition.MAINTENANCE, Condition.CERTIFICATE_FAULT, Condition.UNVERIFIED),
 
   /** Its tiles count toward a healthy blob's replicas, and it takes backups. */
-  KEEP_REPLICA(Condition.MAINTENANCE),
+  KEEP_REPLICA(Condition.MAINTENANCE, Condition.UNVERIFIED),
 
   /**
    * Another copy may be deleted, drained or taken out of service because this node has one. Only
    * such nodes take segments.
    */
-  REPLACE_OTHER_COPY();
+  REPLACE_OTHER_COPY(Condition.UNVERIFIED);
 
   private enum Condition {
     /** A new leader has had no heartbeat of the node yet. */
@@ -38,7 +39,9 @@ public enum Permission implements Predicate<Node> {
     DRAINING,
     MAINTENANCE,
     DISK_FAULT,
-    CERTIFICATE_FAULT
+    CERTIFICATE_FAULT,
+    /** Some replicas have yet to be read in full, as each is before a deletion relies on it. */
+    UNVERIFIED
   }
 
   @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
@@ -57,6 +60,7 @@ public enum Permission implements Predicate<Node> {
         && toleratesIf(status.isDraining(), Condition.DRAINING)
         && !(this == REPLACE_OTHER_COPY && node.hasPendingDrain())
         && toleratesIf(status.isInMaintenance(), Condition.MAINTENANCE)
+        && toleratesIf(status.hasUnverifiedReplicas(), Condition.UNVERIFIED)
         && toleratesIf(status.hasDiskFault(), Condition.DISK_FAULT)
         && toleratesIf(status.hasCertificateFault(), Condition.CERTIFICATE_FAULT);
   }

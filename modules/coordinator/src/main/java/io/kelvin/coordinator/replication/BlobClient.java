@@ -116,12 +116,18 @@ final class BlobClient {
   /** Returns those of {@code nodes} that read their copy of {@code tile} and find it intact. */
   CompletableFuture<List<Node>> findIntactCopies(
       TileRecord tile, List<Node> nodes, boolean isForUpload) {
+    return findIntactCopies(tile, 0, nodes, isForUpload);
+  }
+
+  /** With a {@code memberVersion} other than 0, the nodes read only that member of a segment. */
+  CompletableFuture<List<Node>> findIntactCopies(
+      TileRecord tile, long memberVersion, List<Node> nodes, boolean isForUpload) {
     Set<BlobCopy> copies = new HashSet<>();
     return CompletableFuture.allOf(
             nodes.stream()
                 .map(
                     node ->
-                        confirmCopy(tile, node, isForUpload)
+                        confirmCopy(tile, memberVersion, node, isForUpload)
                             .thenAccept(
                                 copy -> copy.ifPresent(found -> copies.add(found.getCopy()))))
                 .toArray(CompletableFuture<?>[]::new))
@@ -138,9 +144,14 @@ final class BlobClient {
    */
   CompletableFuture<Optional<ConfirmBlobResponse>> confirmCopy(
       TileRecord tile, Node node, boolean isForUpload) {
+    return confirmCopy(tile, 0, node, isForUpload);
+  }
+
+  private CompletableFuture<Optional<ConfirmBlobResponse>> confirmCopy(
+      TileRecord tile, long memberVersion, Node node, boolean isForUpload) {
     return confirmations
         .computeIfAbsent(node, _ -> new ConfirmationQueue(term, node))
-        .confirmTile(tile, isForUpload)
+        .confirmTile(tile, memberVersion, isForUpload)
         .thenApply(Optional::of)
         .exceptionally(
             failure -> {

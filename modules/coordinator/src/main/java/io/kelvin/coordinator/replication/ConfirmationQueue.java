@@ -6,7 +6,10 @@ import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.BlobMessages;
 import io.kelvin.protocol.BlobMethods;
+import io.kelvin.protocol.FeatureLevels;
+import io.kelvin.protocol.proto.BlobId;
 import io.kelvin.protocol.proto.ConfirmBlobResponse;
+import io.kelvin.protocol.proto.ConfirmMemberRequest;
 import io.kelvin.protocol.proto.TileRecord;
 import io.kelvin.transport.EventLoop;
 import java.util.ArrayDeque;
@@ -17,7 +20,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends one node's CONFIRM_BLOB calls, a few at a time, so that a timeout covers only the read. A
+ * Sends one node's confirmations, a few at a time, so that a timeout covers only the read. A
  * verification goes on after its timeout, so the timeout adapts to a slow disk.
  */
 final class ConfirmationQueue {
@@ -31,7 +34,10 @@ final class ConfirmationQueue {
   private static final int OVERDUE_FACTOR = 2;
 
   private record Request(
-      TileRecord tile, boolean isForUpload, CompletableFuture<ConfirmBlobResponse> response) {}
+      TileRecord tile,
+      long memberVersion,
+      boolean isForUpload,
+      CompletableFuture<ConfirmBlobResponse> response) {}
 
   private final LeaderTerm term;
   private final Node node;
@@ -48,10 +54,12 @@ final class ConfirmationQueue {
 
   /**
    * {@code isForUpload} says that a client waits, so that the future fails instead of waiting for
-   * overdue calls.
+   * overdue calls. With a {@code memberVersion} other than 0, only that member of a segment is
+   * read.
    */
-  CompletableFuture<ConfirmBlobResponse> confirmTile(TileRecord tile, boolean isForUpload) {
-    Request request = new Request(tile, isForUpload, new CompletableFuture<>());
+  CompletableFuture<ConfirmBlobResponse> confirmTile(
+      TileRecord tile, long memberVersion, boolean isForUpload) {
+    Request request = new Request(tile, memberVersion, isForUpload, new CompletableFuture<>());
     waiting.add(request);
     sendWaitingRequests();
     failUploadsIfAllCallsAreOverdue();
@@ -84,11 +92,7 @@ final class ConfirmationQueue {
                   failUploadsIfAllCallsAreOverdue();
                 });
     long startMillis = term.getMillis();
-    term.call(
-            node.getAddress(),
-            BlobMethods.CONFIRM_BLOB,
-            BlobMessages.createTileId(request.tile().getBlobId()),
-            timeoutMillis)
+    callNode(request, timeoutMillis)
         .whenCompleteAsync(
             (response, failure) -> {
               runningCount--;
@@ -104,6 +108,21 @@ final class ConfirmationQueue {
               sendWaitingRequests();
             },
             term.getLoop());
+  }
+
+  private CompletableFuture<ConfirmBlobResponse> callNode(Request request, long timeoutMillis) {
+    BlobId blob = BlobMessages.createTileId(request.tile().getBlobId());
+    if (request.memberVersion() == 0
+        || term.getCatalog().getFeatureLevel() < FeatureLevels.MEMBER_CONFIRMATION) {
+      return term.call(node.getAddress(), BlobMethods.CONFIRM_BLOB, blob, timeoutMillis);
+    }
+    ConfirmMemberRequest member =
+        ConfirmMemberRequest.newBuilder()
+            .setBlob(blob)
+            .setIndexLength(request.tile().getIndexLength())
+            .setMemberVersion(request.memberVersion())
+            .build();
+    return term.call(node.getAddress(), BlobMethods.CONFIRM_MEMBER, member, timeoutMillis);
   }
 
   private void adaptTimeout(int usedFactor, boolean wasFast, @Nullable Throwable failure) {

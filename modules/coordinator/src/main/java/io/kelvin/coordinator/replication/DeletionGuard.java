@@ -218,6 +218,11 @@ public final class DeletionGuard {
     return term.submit(Command.newBuilder().setReleaseFiles(command))
         .thenCompose(
             result -> {
+              LOG.info(
+                  "releasing {} files of dataset {}, whose tiles are in the blobs {}",
+                  result.getPurgedTilesCount(),
+                  command.getDataset(),
+                  successorIds.stream().map(Long::toHexString).toList());
               deletePurgedFiles(result.getPurgedTilesList());
               return result.getHasMore()
                   ? submitRelease(command, check, successorIds)

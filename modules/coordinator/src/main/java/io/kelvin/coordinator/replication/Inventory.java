@@ -47,6 +47,7 @@ final class Inventory {
   private final ReplicaSets replicaSets;
   private final BlobClient blobs;
   private final UnrecordedCopies unrecordedCopies;
+  private final UnverifiedReplicas unverifiedReplicas;
   private final Runnable changeListener;
   private final BiConsumer<Node, List<Long>> garbageListener;
   private final Map<Node, Reconciliation> running = new HashMap<>();
@@ -70,6 +71,7 @@ final class Inventory {
     this.blobs = blobs;
     this.changeListener = changeListener;
     unrecordedCopies = new UnrecordedCopies(term, replicaSets, blobs);
+    unverifiedReplicas = new UnverifiedReplicas(term, membership, replicaSets, blobs, this);
     membership.addListener(this::onNodeChanged);
     term.schedulePeriodic(RETRY_DELAY_MILLIS, this::startDueReconciliations);
     // The request for the inventory that would record a tile's last copy ends with its leader.
@@ -172,10 +174,7 @@ final class Inventory {
               damagedIdsByNode.put(node, reconciliation.damagedIds);
             }
             membership.markReconciled(node, reconciliation.info.getIncarnation());
-            unrecordedCopies.readCopies(
-                node,
-                reconciliation.readBudget.unreadIds.iterator(),
-                () -> requestReconciliation(node.getId()));
+
             changeListener.run();
           } else {
             lastFailureMillis.put(node, term.getMillis());
@@ -200,6 +199,7 @@ final class Inventory {
     private final List<Long> trimmedIds = new ArrayList<>();
     private final UnrecordedCopies.ReadBudget readBudget = new UnrecordedCopies.ReadBudget();
     private long[] expectedIds = {};
+    private boolean isNodeMarked;
 
     /** The start of the wait for a page of the listing, or Long.MAX_VALUE outside such a wait. */
     private long pageRequestMillis = Long.MAX_VALUE;
@@ -269,6 +269,15 @@ final class Inventory {
       if (!verdicts.unansweredIds().isEmpty()) {
         requestReconciliation(node.getId());
       }
+      if (readBudget.isExceeded && !isNodeMarked && !verdicts.intactIds().isEmpty()) {
+        isNodeMarked = true;
+        return unverifiedReplicas.markNode(node).thenCompose(_ -> recordIntactCopies(verdicts));
+      }
+      return recordIntactCopies(verdicts);
+    }
+
+    private CompletableFuture<?> recordIntactCopies(UnrecordedCopies.Verdicts verdicts) {
+      checkRunning();
       return replicaSets.addReplicas(copy, verdicts.intactIds());
     }
 

@@ -62,7 +62,8 @@ public final class ReplicaCensus {
 
   /**
    * Returns the number of tiles with fewer than the replica count on live nodes without a disk or
-   * certificate fault. The replicas of a draining node count, although repair replaces them.
+   * certificate fault or unverified replicas. The replicas of a draining node count, although
+   * repair replaces them.
    */
   public long getUnderReplicatedCount() {
     return underReplicatedCount - lostEndedCount;
@@ -94,13 +95,11 @@ public final class ReplicaCensus {
     ReplicaHealth health = classifier.classify(replicas);
 
     tileCountsByHealth[health.ordinal()] += tileCount;
-    if (health == ReplicaHealth.HEALTHY) {
-      return;
-    }
+
     if (!classifier.hasFullCount(replicas)) {
       underReplicatedCount += tileCount;
       unavailableCount += classifier.isAvailable(replicas) ? 0 : tileCount;
-    } else if (!classifier.hasFullSpread(replicas)) {
+    } else if (health != ReplicaHealth.HEALTHY && !classifier.hasFullSpread(replicas)) {
       misplacedCount += tileCount;
     }
   }

@@ -1,12 +1,13 @@
 package io.kelvin.coordinator.replication;
 
 import io.kelvin.coordinator.membership.Node;
+import io.kelvin.coordinator.term.LayoutPins;
 import io.kelvin.coordinator.term.LeaderOptions;
 import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
-import io.kelvin.protocol.proto.BlobCopy;
 import io.kelvin.protocol.proto.TileRecord;
+import io.kelvin.protocol.proto.TileUpload;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -17,8 +18,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Establishes that a committed tile has two intact copies, before it is acknowledged again. */
 final class ReplicaConfirmer {
-  /** A repeated ingest would otherwise read each segment once for each of its members. */
-  private static final long SEGMENT_CONFIRMATION_MILLIS = 600_000;
+  /**
+   * The segments of one tile that are read at a time, so that other confirmations get their turn.
+   */
+  private static final int SEGMENT_WINDOW_SIZE = 16;
+
+  private record Key(TileUpload upload, long blobId) {}
 
   private final LeaderTerm term;
   private final ReplicaSets replicaSets;
@@ -27,10 +32,10 @@ final class ReplicaConfirmer {
   private final TileCopier copier;
   private final Trimmer trimmer;
 
-  /** By blob id. A slow request is resent, and its duplicates must not read the tile again. */
-  private final Map<Long, CompletableFuture<List<Node>>> confirmations = new HashMap<>();
+  /** A slow request is resent, and its duplicates must not read the tile again. */
+  private final Map<Key, CompletableFuture<List<Node>>> confirmations = new HashMap<>();
 
-  private final Map<Long, List<BlobCopy>> confirmedCopiesBySegment = new HashMap<>();
+  private long lastSuccessMillis = Long.MIN_VALUE;
 
   ReplicaConfirmer(
       LeaderTerm term,
@@ -47,70 +52,86 @@ final class ReplicaConfirmer {
     this.trimmer = trimmer;
   }
 
-  /**
-   * Returns the replicas that are intact now and not surplus, in order of node number. A single one
-   * is copied first, so the list has one element only if no other node can take the tile. For a
-   * compacted tile, it is the shortest list of its segments, and never empty.
-   */
-  CompletableFuture<List<Node>> confirmReplicas(TileRecord tile) {
-    List<TileRecord> files = term.getCatalog().listFilesOf(tile);
-    if (files.isEmpty() || !files.getFirst().getIsSegment()) {
-      return confirmFile(tile);
-    }
-    return files.stream()
-        .map(segment -> confirmSegment(tile, segment))
-        .reduce((first, second) -> first.thenCombine(second, (a, b) -> b.size() < a.size() ? b : a))
-        .orElseThrow();
+  /** Returns when a file was last confirmed, or Long.MIN_VALUE. */
+  long getLastSuccessMillis() {
+    return lastSuccessMillis;
   }
 
-  private CompletableFuture<List<Node>> confirmSegment(TileRecord member, TileRecord segment) {
-    long blobId = segment.getBlobId();
-    List<BlobCopy> confirmed = confirmedCopiesBySegment.getOrDefault(blobId, List.of());
-    List<Node> remaining =
-        replicaSets.getReplicas(
-            segment, node -> node.isLive() && confirmed.contains(node.toCopy()));
-    if (remaining.size() >= LeaderOptions.MIN_REPLICA_COUNT) {
-      return CompletableFuture.completedFuture(trimmer.excludeSurplusReplicas(blobId, remaining));
+  /**
+   * Returns the replicas that have read the tile for this {@code upload} and are not surplus, in
+   * order of node number. A single one is copied first, so the list has one element only if no
+   * other node can take the tile. For a compacted tile, it is the shortest list of its segments,
+   * and never empty.
+   */
+  CompletableFuture<List<Node>> confirmReplicas(TileUpload upload, TileRecord tile) {
+    Key key = new Key(upload, tile.getBlobId());
+    CompletableFuture<List<Node>> confirmation =
+        confirmations.computeIfAbsent(key, _ -> confirmFiles(tile));
+    return confirmation.whenComplete((_, _) -> confirmations.remove(key, confirmation));
+  }
+
+  private CompletableFuture<List<Node>> confirmFiles(TileRecord tile) {
+    List<TileRecord> files = term.getCatalog().listFilesOf(tile);
+    if (files.isEmpty() || !files.getFirst().getIsSegment()) {
+      return confirmFile(tile, 0);
     }
-    return confirmFile(segment)
+    // A rewrite must not delete the segments that have yet to be read.
+    LayoutPins.Pin pin = term.getLayoutPins().pinLayout(tile.getDataset());
+    return confirmSegments(tile, files).whenComplete((_, _) -> pin.close());
+  }
+
+  private CompletableFuture<List<Node>> confirmSegments(
+      TileRecord member, List<TileRecord> segments) {
+    int windowSize = Math.min(SEGMENT_WINDOW_SIZE, segments.size());
+    return segments.subList(0, windowSize).stream()
+        .map(segment -> confirmSegment(member, segment))
+        .reduce((first, second) -> first.thenCombine(second, ReplicaConfirmer::selectShorter))
+        .orElseThrow()
+        .thenCompose(
+            nodes ->
+                windowSize == segments.size()
+                    ? CompletableFuture.completedFuture(nodes)
+                    : confirmSegments(member, segments.subList(windowSize, segments.size()))
+                        .thenApply(others -> selectShorter(nodes, others)));
+  }
+
+  private static List<Node> selectShorter(List<Node> first, List<Node> second) {
+    return second.size() < first.size() ? second : first;
+  }
+
+  private CompletableFuture<List<Node>> confirmSegment(TileRecord member, TileRecord listed) {
+    TileRecord segment = term.getCatalog().findTile(listed.getBlobId()).orElse(listed);
+    return confirmFile(segment, member.getVersion())
         .thenApply(
             nodes -> {
               if (nodes.isEmpty()) {
-                // A retry adds a version once the replicas are known to be lost.
+                // A retry restores the tile once the replicas are known to be lost.
                 throw new KelvinException(
                     ErrorCode.UNAVAILABLE,
                     "tile %s is in %s, of which no copy could be confirmed"
                         .formatted(member.getTileId(), segment.getTileId()));
               }
-              List<BlobCopy> copies = nodes.stream().map(Node::toCopy).toList();
-              if (confirmedCopiesBySegment.put(blobId, copies) == null) {
-                term.getLoop()
-                    .schedule(
-                        SEGMENT_CONFIRMATION_MILLIS, () -> confirmedCopiesBySegment.remove(blobId));
-              }
               return nodes;
             });
   }
 
-  private CompletableFuture<List<Node>> confirmFile(TileRecord tile) {
-    CompletableFuture<List<Node>> confirmation = confirmations.get(tile.getBlobId());
-    if (confirmation == null) {
-      confirmation =
-          blobs
-              .findIntactCopies(
-                  tile,
-                  replicaSets.getReplicas(tile, node -> node.getState() != Node.State.DEAD),
-                  true)
-              .thenCompose(
-                  nodes ->
-                      nodes.size() == 1
-                          ? addSecondCopy(tile, nodes.getFirst())
-                          : CompletableFuture.completedFuture(
-                              trimmer.excludeSurplusReplicas(tile.getBlobId(), nodes)));
-      confirmations.put(tile.getBlobId(), confirmation);
-    }
-    CompletableFuture<List<Node>> shared = confirmation;
-    return shared.whenComplete((_, _) -> confirmations.remove(tile.getBlobId(), shared));
+  private CompletableFuture<List<Node>> confirmFile(TileRecord file, long memberVersion) {
+    List<Node> replicas = replicaSets.getReplicas(file, node -> node.getState() != Node.State.DEAD);
+    return blobs
+        .findIntactCopies(file, memberVersion, replicas, true)
+        .thenCompose(
+            nodes ->
+                nodes.size() == 1
+                    ? addSecondCopy(file, nodes.getFirst())
+                    : CompletableFuture.completedFuture(
+                        trimmer.excludeSurplusReplicas(file.getBlobId(), nodes)))
+        .thenApply(
+            nodes -> {
+              if (nodes.size() >= LeaderOptions.MIN_REPLICA_COUNT) {
+                lastSuccessMillis = term.getMillis();
+              }
+              return nodes;
+            });
   }
 
   private CompletableFuture<List<Node>> addSecondCopy(TileRecord tile, Node source) {

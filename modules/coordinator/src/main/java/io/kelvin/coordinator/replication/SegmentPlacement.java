@@ -14,11 +14,20 @@ import java.util.concurrent.CompletableFuture;
 
 /** The blob ids, targets and space of the segments that compactions write. */
 public final class SegmentPlacement {
+  /** A rewrite stores one segment at a time, which can exceed segment_bytes. */
+  private static final int RESERVED_SEGMENT_COUNT = 2;
+
+  /** The reserve is at most this share of a disk, which exceeds that of any batch. */
+  private static final int RESERVE_DIVISOR = 8;
+
+  private static final long RESERVE_INTERVAL_MILLIS = 500;
+
   private final LeaderTerm term;
   private final Membership membership;
   private final Placement placement;
   private final BlobIdAllocator blobIds;
   private final DeletionGuard deletionGuard;
+  private boolean hasSegments;
 
   SegmentPlacement(
       LeaderTerm term,
@@ -31,6 +40,8 @@ public final class SegmentPlacement {
     this.placement = placement;
     this.blobIds = blobIds;
     this.deletionGuard = deletionGuard;
+    updateHasSegments();
+    term.schedulePeriodic(RESERVE_INTERVAL_MILLIS, this::updateHasSegments);
   }
 
   /** Returns a new id. Until it is released, the collection watermark passes no later blob id. */
@@ -56,10 +67,46 @@ public final class SegmentPlacement {
 
   /** Returns how many bytes of files still fit, with each one's replicas on distinct nodes. */
   public long getFreeBytes() {
+    return getFittingBytes(false);
+  }
+
+  /** Like {@link #getFreeBytes}, with the nodes' reserves. */
+  public long getRewriteBytes() {
+    return getFittingBytes(true);
+  }
+
+  /**
+   * Returns the space that the node keeps for rewrites, since only they free that of purged tiles.
+   */
+  public long getReserveBytes(Node node) {
+    return hasSegments && node.isStorage()
+        ? Math.min(
+            RESERVED_SEGMENT_COUNT * term.getOptions().compaction().shape().getSegmentBytes(),
+            (node.getHeartbeat().getStoredBytes() + getAvailableBytes(node, true))
+                / RESERVE_DIVISOR)
+        : 0;
+  }
+
+  private void updateHasSegments() {
+    hasSegments =
+        term.getCatalog().getDatasetNames().stream()
+            .anyMatch(dataset -> term.getCatalog().getFileLayout(dataset).getSegmentCount() > 0);
+  }
+
+  private static long getAvailableBytes(Node node, boolean usesReserve) {
+    return Math.max(
+        node.getHeartbeat().getFreeDiskBytes(),
+        usesReserve ? node.getHeartbeat().getRewriteDiskBytes() : 0);
+  }
+
+  private List<Node> listReliableNodes() {
+    return membership.getNodes(Permission.REPLACE_OTHER_COPY.and(Node::isStorage));
+  }
+
+  private long getFittingBytes(boolean usesReserve) {
     long[] freeBytes =
-        placement.getSchedulableNodes().stream()
-            .filter(Permission.REPLACE_OTHER_COPY)
-            .mapToLong(node -> node.getHeartbeat().getFreeDiskBytes())
+        listReliableNodes().stream()
+            .mapToLong(node -> getAvailableBytes(node, usesReserve))
             .sorted()
             .toArray();
     long fittingBytes = Long.MAX_VALUE;
@@ -79,10 +126,13 @@ public final class SegmentPlacement {
    * Returns replica_count nodes in proper failure domains, if possible without {@code
    * avoidedAddresses}. Unlike an upload, a compaction never settles for less.
    */
-  public List<NodeInfo> chooseTargets(long length, Set<String> avoidedAddresses) {
+  public List<NodeInfo> chooseTargets(
+      long length, boolean usesReserve, Set<String> avoidedAddresses) {
     int replicaCount = term.getOptions().replicaCount();
     List<Node> candidates =
-        placement.getCandidates(length).stream().filter(Permission.REPLACE_OTHER_COPY).toList();
+        listReliableNodes().stream()
+            .filter(node -> getAvailableBytes(node, usesReserve) > length)
+            .toList();
     List<Node> preferred =
         candidates.stream().filter(node -> !avoidedAddresses.contains(node.getAddress())).toList();
     for (List<Node> nodes : List.of(preferred, candidates)) {

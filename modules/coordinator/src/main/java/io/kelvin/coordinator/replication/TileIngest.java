@@ -52,7 +52,6 @@ public final class TileIngest {
   private final UploadLimiter limiter = new UploadLimiter();
   private final Map<TileUpload, TileAcknowledgement> slowAcknowledgements = new HashMap<>();
   private final Map<TileUpload, Long> confirmationStartMillis = new HashMap<>();
-  private long progressEndMillis = Long.MIN_VALUE;
 
   /** A slow request is resent, and its duplicates must not add to the log. */
   private final Map<CommitUploadRequest, CompletableFuture<TileAcknowledgement>> runningCommits =
@@ -244,10 +243,11 @@ public final class TileIngest {
     }
     long nowMillis = term.getMillis();
     long startMillis = confirmationStartMillis.computeIfAbsent(upload, _ -> nowMillis);
-    if (nowMillis - startMillis >= SLOW_CONFIRMATION_MILLIS && nowMillis < progressEndMillis) {
+    if (nowMillis - startMillis >= SLOW_CONFIRMATION_MILLIS
+        && nowMillis - CONFIRMATION_PROGRESS_MILLIS < confirmer.getLastSuccessMillis()) {
       throw new KelvinException(ErrorCode.UNAVAILABLE, UploadBacklog.CONFIRMATION_MESSAGE);
     }
-    return Failures.capture(() -> confirmTile(tile))
+    return Failures.capture(() -> confirmTile(upload, tile))
         .whenComplete((_, _) -> confirmationStartMillis.remove(upload, startMillis))
         .thenApply(
             acknowledgement -> {
@@ -258,7 +258,7 @@ public final class TileIngest {
 
   private void recordConfirmation(
       TileUpload upload, TileAcknowledgement acknowledgement, long startMillis) {
-    progressEndMillis = term.getMillis() + CONFIRMATION_PROGRESS_MILLIS;
+
     if (term.getMillis() - startMillis >= SLOW_CONFIRMATION_MILLIS
         && slowAcknowledgements.put(upload, acknowledgement) == null) {
       term.getLoop()
@@ -268,10 +268,15 @@ public final class TileIngest {
 
   /** Returns whether the confirmed replicas are still recorded, on nodes that are not dead. */
   private boolean isStillValid(TileAcknowledgement acknowledgement, TileRecord tile) {
-    // ReplicaConfirmer remembers the confirmations of segments.
-    return acknowledgement.getVersion() == tile.getVersion()
-        && !tile.getIsCompacted()
-        && replicaSets.getReplicas(tile, node -> node.getState() != Node.State.DEAD).stream()
+    Predicate<Node> isNotDead = node -> node.getState() != Node.State.DEAD;
+    if (acknowledgement.getVersion() != tile.getVersion()) {
+      return false;
+    }
+    return tile.getIsCompacted()
+        ? term.getCatalog().listFilesOf(tile).stream()
+            .allMatch(
+                segment -> replicaSets.getReplicas(segment, isNotDead).size() >= MIN_REPLICA_COUNT)
+        : replicaSets.getReplicas(tile, isNotDead).stream()
             .map(Node::getId)
             .toList()
             .containsAll(acknowledgement.getReplicaNodeIdsList());
@@ -284,7 +289,7 @@ public final class TileIngest {
   private CompletableFuture<TileAcknowledgement> acknowledgeKnownTile(
       TileUpload upload, TileRecord tile) {
     return recordSources(upload, tile)
-        .thenCompose(_ -> confirmTile(tile))
+        .thenCompose(_ -> confirmTile(upload, tile))
         .thenApply(
             acknowledgement ->
                 acknowledgement.orElseThrow(
@@ -295,13 +300,14 @@ public final class TileIngest {
   }
 
   /** Returns the acknowledgement of a committed tile, or nothing if no copy is intact. */
-  private CompletableFuture<Optional<TileAcknowledgement>> confirmTile(TileRecord tile) {
+  private CompletableFuture<Optional<TileAcknowledgement>> confirmTile(
+      TileUpload upload, TileRecord tile) {
     if (tile.getEndVersion() != 0) {
       // A delayed retry gets its first reply, although its version has been replaced or deleted.
       return CompletableFuture.completedFuture(Optional.of(toAcknowledgement(tile)));
     }
     return confirmer
-        .confirmReplicas(tile)
+        .confirmReplicas(upload, tile)
         .thenApply(
             nodes -> {
               if (nodes.isEmpty()) {

@@ -7,7 +7,6 @@ import io.kelvin.protocol.proto.ConfirmBlobResponse;
 import io.kelvin.protocol.proto.StatBlobResponse;
 import io.kelvin.protocol.proto.TileRecord;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -31,15 +30,15 @@ final class UnrecordedCopies {
 
   /**
    * How much one inventory may still read whole before it records the files. A returning disk has
-   * days of reading, so the rest is recorded by its headers: readers verify each block, and a copy
-   * is read whole before another one is deleted for it.
+   * days of reading, so the rest is recorded by its headers, and left to {@link
+   * UnverifiedReplicas}.
    */
   static final class ReadBudget {
     private long remainingBytes = 1L << 30;
     private int remainingCount = 256;
 
-    /** The recorded files that have yet to be read whole. */
-    final List<Long> unreadIds = new ArrayList<>();
+    /** Whether a file has been judged by its header. */
+    boolean isExceeded;
 
     private boolean tryTake(TileRecord tile) {
       boolean isAvailable = remainingBytes > 0 && remainingCount > 0;
@@ -64,25 +63,6 @@ final class UnrecordedCopies {
               .thenCompose(verdicts -> verdictHandler.apply(verdicts));
     }
     return completion;
-  }
-
-  /**
-   * Has {@code node} read the files, one at a time, while it is live, and calls {@code onLoss} for
-   * each corrupt one. The scrub covers those that remain.
-   */
-  void readCopies(Node node, Iterator<Long> blobIds, Runnable onLoss) {
-    if (blobIds.hasNext() && node.isLive() && !term.hasEnded()) {
-      term.getCatalog()
-          .findTile(blobIds.next())
-          .filter(tile -> ReplicaSets.isRecorded(tile, node))
-          .<CompletableFuture<?>>map(
-              tile ->
-                  blobs
-                      .confirmCopy(tile, node, false)
-                      .thenAccept(copy -> copy.ifPresentOrElse(_ -> {}, onLoss)))
-          .orElseGet(() -> CompletableFuture.completedFuture(null))
-          .whenCompleteAsync((_, _) -> readCopies(node, blobIds, onLoss), term.getLoop());
-    }
   }
 
   private CompletableFuture<Verdicts> verifyBatch(
@@ -113,7 +93,7 @@ final class UnrecordedCopies {
               .confirmCopy(tile, node, false)
               .thenApply(copy -> copy.map(ConfirmBlobResponse::getInfo));
     } else {
-      budget.unreadIds.add(tile.getBlobId());
+      budget.isExceeded = true;
       header =
           blobs
               .statCopy(tile, node)

@@ -37,7 +37,7 @@ final class BatchChooserTest {
 
   @Test
   void exceedsALimitOnlyWithOneFile() {
-    InputFile manyChunks = new InputFile(3, 3, 10, BatchChooser.MAX_CHUNK_COUNT, 0, 0, false);
+    InputFile manyChunks = new InputFile(3, 3, 10, BatchChooser.MAX_CHUNK_COUNT, 0, 0, false, 10);
     assertEquals(
         List.of(List.of(1L), List.of(2L), List.of(3L), List.of(4L)),
         chooseIds(
@@ -62,16 +62,16 @@ final class BatchChooserTest {
         List.of(List.of(1L)),
         chooseIds(
             createChooser(9, 2),
-            new InputFile(1, 2, 10, 1, 0, 7, true),
-            new InputFile(2, 2, 10, 1, 0, 7, false),
-            new InputFile(3, 3, 10, 1, 0, 8, true)));
+            new InputFile(1, 2, 10, 1, 0, 7, true, 10),
+            new InputFile(2, 2, 10, 1, 0, 7, false, 10),
+            new InputFile(3, 3, 10, 1, 0, 8, true, 10)));
   }
 
   @Test
   void putsAMergedSegmentWithPurgedMembersInOneBatch() {
     assertEquals(
         List.of(List.of(1L, 2L)),
-        chooseIds(REQUEST, new InputFile(1, 1, 10, 1, 0, 7, true), createTile(2, 10, 0)));
+        chooseIds(REQUEST, new InputFile(1, 1, 10, 1, 0, 7, true, 10), createTile(2, 10, 0)));
   }
 
   @Test
@@ -86,7 +86,7 @@ final class BatchChooserTest {
       assertEquals(1, batches.size());
       long length = InputFile.sumLengths(batches.getFirst());
       files.removeAll(batches.getFirst());
-      files.add(new InputFile(2 * id + 1, 2 * id + 1, length, 1, 0, id, false));
+      files.add(new InputFile(2 * id + 1, 2 * id + 1, length, 1, 0, id, false, 10));
       writtenBytes += length;
       assertTrue(files.size() <= 1 + Math.log((double) id) / Math.log(2));
     }
@@ -99,7 +99,7 @@ final class BatchChooserTest {
   }
 
   private static InputFile createTile(long version, long length, long timeMillis) {
-    return new InputFile(version, version, length, 1, timeMillis, 0, false);
+    return new InputFile(version, version, length, 1, timeMillis, 0, false, 10);
   }
 
   private static List<List<Long>> chooseIds(BatchChooser chooser, InputFile... files) {

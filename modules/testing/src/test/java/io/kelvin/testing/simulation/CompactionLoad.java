@@ -28,10 +28,11 @@ final class CompactionLoad {
   private final LayoutChecker checker;
   private boolean isRepeating;
 
-  CompactionLoad(SimulatedCluster cluster, Faults faults, FaultSchedule schedule) {
+  CompactionLoad(
+      SimulatedCluster cluster, Faults faults, FaultSchedule schedule, DeletionChecker deletions) {
     this.cluster = cluster;
     this.schedule = schedule;
-    checker = new LayoutChecker(cluster, faults, schedule::hasDestroyedTiles);
+    checker = new LayoutChecker(cluster, faults, deletions, schedule::hasDestroyedTiles);
     schedule.addCompactionTriggers();
     boolean isDirected = cluster.configuration.isDirected();
     long segmentBytes = isDirected ? 1 << 16 : cluster.choose(List.of(1 << 12, 1 << 15, 1 << 20));

@@ -59,6 +59,10 @@ final class DomainChecker {
     }
   }
 
+  boolean hasDrainedStorageNode() {
+    return hasDrainedStorageNode;
+  }
+
   /** Returns whether {@code replicas} span as many hosts and racks as the cluster allows. */
   boolean isFullySpread(List<SimulatedDataNode> replicas) {
     return spansDomains(replicas, cluster.storageNodes);

@@ -19,9 +19,11 @@ import io.kelvin.testing.MemoryBlobStore;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -38,6 +40,7 @@ final class LayoutChecker implements FakeNetwork.Observer {
 
   private final SimulatedCluster cluster;
   private final Faults faults;
+  private final DeletionChecker deletions;
   private final BooleanSupplier hasDestroyedTiles;
   private final Map<CompactionEvent, Integer> eventCounts = new EnumMap<>(CompactionEvent.class);
   private final Map<Long, IngestedTile> tilesByVersion = new TreeMap<>();
@@ -46,7 +49,12 @@ final class LayoutChecker implements FakeNetwork.Observer {
   /** The chunks of each segment, by the version of their tile. */
   private final Map<Long, Map<Long, List<Chunk>>> segmentsByBlobId = new HashMap<>();
 
-  LayoutChecker(SimulatedCluster cluster, Faults faults, BooleanSupplier hasDestroyedTiles) {
+  LayoutChecker(
+      SimulatedCluster cluster,
+      Faults faults,
+      DeletionChecker deletions,
+      BooleanSupplier hasDestroyedTiles) {
+    this.deletions = deletions;
     this.cluster = cluster;
     this.faults = faults;
     this.hasDestroyedTiles = hasDestroyedTiles;
@@ -93,6 +101,7 @@ final class LayoutChecker implements FakeNetwork.Observer {
       recordSwap(command.getSwapFiles());
     } else if (command.hasReleaseFiles() && result.getPurgedTilesCount() > 0) {
       checkRelease(command.getReleaseFiles().getLayoutVersion());
+      checkReleasedChunks(result.getPurgedTilesList());
     }
     if (command.hasSwapFiles()
         || command.hasMoveTiles()
@@ -191,6 +200,41 @@ final class LayoutChecker implements FakeNetwork.Observer {
                 .formatted(layoutVersion, query.getSpec().getLayoutVersion()));
       }
     }
+  }
+
+  /** Each retained chunk of a released file must be in a remaining file that is redundant. */
+  private void checkReleasedChunks(List<TileRecord> releasedFiles) {
+    Map<Long, Set<Chunk>> keptChunks = new HashMap<>();
+    cluster.getRetainedTiles().stream()
+        .map(TileRecord::getBlobId)
+        .filter(deletions::isRedundant)
+        .forEach(
+            blobId ->
+                getContents(blobId)
+                    .forEach(
+                        (version, chunks) ->
+                            keptChunks
+                                .computeIfAbsent(version, _ -> new HashSet<>())
+                                .addAll(chunks)));
+    for (TileRecord file : releasedFiles) {
+      getContents(file.getBlobId())
+          .forEach(
+              (version, chunks) -> {
+                if (findTile(version).isPresent()
+                    && !keptChunks.getOrDefault(version, Set.of()).containsAll(chunks)) {
+                  cluster.reportFailure(
+                      "P2: blob %x is released without verified copies of version %d"
+                          .formatted(file.getBlobId(), version));
+                }
+              });
+    }
+  }
+
+  private Map<Long, List<Chunk>> getContents(long blobId) {
+    Long version = tileVersionsByBlobId.get(blobId);
+    return version != null && tilesByVersion.containsKey(version)
+        ? Map.of(version, tilesByVersion.get(version).chunks())
+        : segmentsByBlobId.getOrDefault(blobId, Map.of());
   }
 
   private void checkChunks() {

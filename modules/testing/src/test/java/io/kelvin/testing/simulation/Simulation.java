@@ -43,6 +43,7 @@ final class Simulation {
   private final FaultSchedule schedule;
   private final WriteLoad writes;
   private final PathObserver pathObserver;
+  private final DeletionChecker deletionChecker;
   private final List<QueryClient> queries = new ArrayList<>();
   private boolean hasProjectedGrids;
 
@@ -78,6 +79,7 @@ final class Simulation {
       domainChecker.drawLayout(new SplittableRandom(~seed));
     }
     cluster.raft.addCommitListener(domainChecker::checkCommit);
+    deletionChecker = new DeletionChecker(cluster, domainChecker);
     if (configuration.scenario() == Scenario.HEALTHY
         || configuration.scenario() == Scenario.NODE_LOSS) {
       cluster.network.addObserver(new RedoChecker(cluster));
@@ -256,7 +258,7 @@ final class Simulation {
 
   /** Compacts the dataset into small segments throughout the seed, and checks every layout. */
   Simulation withCompaction() {
-    compaction = new CompactionLoad(cluster, faults, schedule);
+    compaction = new CompactionLoad(cluster, faults, schedule, deletionChecker);
     return this;
   }
 

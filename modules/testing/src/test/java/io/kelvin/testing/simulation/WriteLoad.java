@@ -4,11 +4,10 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
-import io.kelvin.fakes.FakeNetwork;
 import io.kelvin.fakes.PayloadTracker;
 import io.kelvin.format.TileFormat;
-import io.kelvin.protocol.BlobMethods;
-import io.kelvin.protocol.proto.BlobId;
+import io.kelvin.format.TileIndex;
+import io.kelvin.protocol.proto.BlobFileKind;
 import io.kelvin.protocol.proto.Command;
 import io.kelvin.protocol.proto.CommandResult;
 import io.kelvin.protocol.proto.DeleteTile;
@@ -18,6 +17,7 @@ import io.kelvin.protocol.proto.TileUpload;
 import io.kelvin.storage.BlobKey;
 import io.kelvin.storage.BlobStore;
 import io.kelvin.transport.PayloadSource;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -33,22 +33,19 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /** Clients that ingest, replace and delete tiles, and the history of their acknowledgements. */
-final class WriteLoad implements FakeNetwork.Observer {
+final class WriteLoad {
   /** What one version did; a deletion has a null tile. */
   private record Change(String tileId, TestTile tile) {}
 
-  /** The nodes that have had an intact copy of a tile's own file since its upload was repeated. */
+  /** By file, the nodes that have had a tile's readings intact since its upload was repeated. */
   private static final class RepeatedUpload {
-    final Set<SimulatedDataNode> holders = new HashSet<>();
+    final Map<Long, Set<SimulatedDataNode>> holdersByBlobId = new HashMap<>();
     boolean hasHadTwoCopies;
   }
 
   private static final List<List<TileFormat>> FORMAT_MIXES =
       List.of(
           List.of(TileFormat.VERSION_1), List.of(TileFormat.LATEST), List.of(TileFormat.values()));
-
-  /** The period within which a segment is read at most once for repeated uploads. */
-  private static final long SEGMENT_CONFIRMATION_MILLIS = 600_000;
 
   private final SimulatedCluster cluster;
   private final Faults faults;
@@ -58,7 +55,7 @@ final class WriteLoad implements FakeNetwork.Observer {
   private final Map<Long, TileRecord> deletionsByBlobId = new HashMap<>();
   private final Map<String, Long> purgedDeletions = new HashMap<>();
   private final Map<String, RepeatedUpload> repeatedUploads = new HashMap<>();
-  private final Map<Long, Set<SimulatedDataNode>> holdersBySegment = new HashMap<>();
+
   private final Set<Long> swapVersions = new HashSet<>();
   private int requestCount;
   private int pendingCount;
@@ -73,17 +70,6 @@ final class WriteLoad implements FakeNetwork.Observer {
     cluster.raft.addCommitListener(this::trackDeletions);
     cluster.raft.addCommitListener(this::trackSwaps);
     cluster.raft.addCommitListener((_, _) -> recordHolders());
-    cluster.network.addObserver(this);
-  }
-
-  /** A late duplicate of an earlier upload also starts a segment's period of confirmation. */
-  @Override
-  public void onRequest(FakeNetwork.Call call) {
-    if (call.method().equals(BlobMethods.CONFIRM_BLOB)
-        && call.request() instanceof BlobId blob
-        && cluster.catalog.findSegment(blob.getId()).isPresent()) {
-      addHolders(blob.getId(), getRecentHolders(blob.getId()));
-    }
   }
 
   boolean isIdle() {
@@ -176,29 +162,53 @@ final class WriteLoad implements FakeNetwork.Observer {
     boolean hasTwoCopies = true;
     for (long blobId : cluster.listBlobIdsOf(tile)) {
       Set<SimulatedDataNode> holders =
-          tile.getIsCompacted() ? getRecentHolders(blobId) : upload.holders;
-      addHolders(blobId, holders);
+          upload.holdersByBlobId.computeIfAbsent(blobId, _ -> new HashSet<>());
+      cluster.storageNodes.stream()
+          .filter(
+              node -> hasReadings(node, blobId, tile.getVersion()) || faults.isLossUnknown(node))
+          .forEach(holders::add);
       hasTwoCopies &= holders.size() >= 2;
     }
     upload.hasHadTwoCopies |= hasTwoCopies;
   }
 
-  private void addHolders(long blobId, Set<SimulatedDataNode> holders) {
+  /**
+   * Returns whether the node's file is intact, or a segment with all that a read of the tile needs.
+   */
+  private boolean hasReadings(SimulatedDataNode node, long blobId, long version) {
     BlobKey key = SimulatedCluster.getKey(blobId);
-    cluster.storageNodes.stream()
-        .filter(
-            node ->
-                node.disk.copyDurableBlobs().verify(key) == BlobStore.Condition.INTACT
-                    || faults.isLossUnknown(node))
-        .forEach(holders::add);
-  }
-
-  /** Returns the nodes that have had a segment intact during its recent confirmations. */
-  private Set<SimulatedDataNode> getRecentHolders(long blobId) {
-    if (holdersBySegment.putIfAbsent(blobId, new HashSet<>()) == null) {
-      cluster.clock.schedule(SEGMENT_CONFIRMATION_MILLIS, () -> holdersBySegment.remove(blobId));
+    BlobStore disk = node.disk.copyDurableBlobs();
+    BlobStore.Condition condition = disk.verify(key);
+    TileRecord file = cluster.catalog.findTile(blobId).orElseThrow();
+    if (condition != BlobStore.Condition.CORRUPT
+        || !file.getIsSegment()
+        || disk.getInfo(key) == null) {
+      return condition == BlobStore.Condition.INTACT;
     }
-    return holdersBySegment.get(blobId);
+    ByteBuffer bytes =
+        disk.readFile(
+                BlobFileKind.BLOB_FILE_KIND_STORED,
+                new BlobStore.Range(key, 0, (int) file.getLength()))
+            .bytes();
+    try {
+      TileIndex index = TileIndex.parse(bytes.duplicate());
+      if (!index.isSegment() || !index.getMemberReadingCounts().containsKey(version)) {
+        return false;
+      }
+      for (int chunk = 0; chunk < index.getChunkCount(); chunk++) {
+        for (int column = 0;
+            index.getMemberVersion(chunk) == version && column < index.getColumnCount();
+            column++) {
+          index.verify(
+              chunk,
+              column,
+              bytes.slice(index.getOffset(chunk, column), index.getLength(chunk, column)));
+        }
+      }
+      return true;
+    } catch (KelvinException _) {
+      return false;
+    }
   }
 
   private TileUpload createUpload(String tileId, TestTile tile, boolean replaces) {
