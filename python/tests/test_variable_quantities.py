@@ -1,11 +1,13 @@
 """Files that declare different quantities do not share a variable."""
 
+import json
 from pathlib import Path
 
 import numpy as np
 import pytest
 import rasterio
 import xarray as xr
+from clusters.local import LocalCluster
 
 import kelvin
 
@@ -54,6 +56,24 @@ def test_units_outside_the_band_must_agree(client: kelvin.Client, tmp_path: Path
     client.ingest("units", write_raster(tmp_path, 2, file_units="kelvin"))
     assert_conflict(client, "units", write_raster(tmp_path, 3, GRIB_UNIT="[C]"), 'units "C"')
     assert_conflict(client, "units", write_raster(tmp_path, 4), "no units")
+
+
+def test_stac_units_and_names_must_agree(cluster: LocalCluster, tmp_path: Path) -> None:
+    def ingest_item(day: int, unit: str, name: str, status: int) -> str:
+        asset = {
+            "href": write_raster(tmp_path, day).name,
+            "raster:bands": [{"unit": unit}],
+            "eo:bands": [{"name": name}],
+        }
+        item = {"type": "Feature", "stac_version": "1.0.0", "id": str(day), "properties": {}, "assets": {"data": asset}}
+        path = tmp_path / f"{day}.json"
+        path.write_text(json.dumps(item))
+        return str(cluster.run_command("ingest", "stac", "--stac", path, status=status))
+
+    ingest_item(1, "K", "B10", 0)
+    ingest_item(2, "kelvin", "B10", 0)
+    assert 'has the units "degC", but in live tiles' in ingest_item(3, "degC", "B10", 2)
+    assert 'has the STAC band name "b11", but in live tiles' in ingest_item(4, "K", "B11", 2)
 
 
 def test_attributes_must_agree(client: kelvin.Client, tmp_path: Path) -> None:

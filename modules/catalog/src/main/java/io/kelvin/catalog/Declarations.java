@@ -105,8 +105,8 @@ record Declarations(Map<Property, VariableDeclaration> byProperty) {
           case DeclarationKeys.DIMENSIONS ->
               countDimensions(firstValue) == countDimensions(secondValue);
           case DeclarationKeys.UNITS ->
-              firstValue.equals(DeclarationKeys.UNKNOWN)
-                      || secondValue.equals(DeclarationKeys.UNKNOWN)
+              (firstValue.equals(DeclarationKeys.UNKNOWN)
+                      || secondValue.equals(DeclarationKeys.UNKNOWN))
                   ? !firstValue.isEmpty() && !secondValue.isEmpty()
                   : Units.parse(firstValue).isSameUnit(Units.parse(secondValue));
           default -> false;

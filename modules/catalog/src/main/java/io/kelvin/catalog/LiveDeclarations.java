@@ -89,7 +89,9 @@ final class LiveDeclarations {
     return switch (declaration.getKey()) {
       case DeclarationKeys.DIMENSIONS ->
           "a query of either name would omit the other's tiles; give the files the same dimensions, or give --assume-same-groups to keep both names";
-      case DeclarationKeys.DESCRIPTION, DeclarationKeys.UNLABELLED_DIMENSIONS ->
+      case DeclarationKeys.DESCRIPTION,
+          DeclarationKeys.BAND_NAME,
+          DeclarationKeys.UNLABELLED_DIMENSIONS ->
           "reorder the bands or use another dataset, or give --match-by-index if equal indices denote the same quantity";
       default ->
           "values are never converted; use another dataset, or give --assume-same-groups if they are the same quantity in the same units";

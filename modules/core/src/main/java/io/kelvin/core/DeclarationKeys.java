@@ -4,10 +4,11 @@ package io.kelvin.core;
  * The keys of {@link TileMetadata#declarations}. The catalog stores them, so they must not change.
  */
 public final class DeclarationKeys {
-  /** The units of a band whose tile has none; empty if the file states none either. */
+  /** The units that are stated outside a band; empty if the band has none and none are stated. */
   public static final String UNITS = "units";
 
   public static final String DESCRIPTION = "description";
+  public static final String BAND_NAME = "STAC band name";
   public static final String STANDARD_NAME = "standard_name";
   public static final String POSITIVE = "positive";
 

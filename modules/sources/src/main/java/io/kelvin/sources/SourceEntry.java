@@ -18,9 +18,14 @@ public record SourceEntry(
    * @param itemLocation names the item alone, without credentials, or is a placeholder
    * @param bands in the file's order; a single entry is for them all
    * @param collectionFailure why the item's collection could not be read
+   * @param bandNames in the file's order; empty where none is stated
    */
   public record StacAsset(
-      String itemLocation, String key, List<Band> bands, @Nullable String collectionFailure) {}
+      String itemLocation,
+      String key,
+      List<Band> bands,
+      @Nullable String collectionFailure,
+      List<String> bandNames) {}
 
   /**
    * The packing of one band of a raster.

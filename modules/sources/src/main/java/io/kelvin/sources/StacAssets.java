@@ -57,6 +57,7 @@ record StacAssets(SourceStores stores, @Nullable String assetKey, Predicate<Stri
     } catch (KelvinException failure) {
       collectionFailure = failure.getMessage();
     }
+    StacBands bands = new StacBands(asset, properties, definition);
     return new SourceEntry(
         file,
         Json.getString(item, "id") + "/" + key,
@@ -64,8 +65,9 @@ record StacAssets(SourceStores stores, @Nullable String assetKey, Predicate<Stri
         new SourceEntry.StacAsset(
             findItemLocation(document, isOwnDocument, item),
             key,
-            parseBands(new StacBands(asset, properties, definition), file),
-            collectionFailure));
+            parseBands(bands, file),
+            collectionFailure,
+            bands.listBandNames()));
   }
 
   /** Invalid fields do not fail a NetCDF or HDF5 file, to which they would not apply. */

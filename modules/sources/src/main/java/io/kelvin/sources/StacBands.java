@@ -59,6 +59,29 @@ record StacBands(
     return bands.size() == bandCount ? bands.get(index) : Map.of();
   }
 
+  /** Returns the common name or else the name of each band; an empty string if it has neither. */
+  List<String> listBandNames() {
+    return Stream.of(asset, definition)
+        .flatMap(owner -> Stream.of(owner.get("bands"), owner.get("eo:bands")))
+        .map(
+            bands ->
+                bands instanceof List<?> list
+                    ? list.stream().map(StacBands::getBandName).toList()
+                    : List.<String>of())
+        .filter(names -> names.stream().anyMatch(name -> !name.isEmpty()))
+        .findFirst()
+        .orElse(List.of());
+  }
+
+  private static String getBandName(@Nullable Object band) {
+    for (String key : List.of("eo:common_name", "common_name", "name")) {
+      if (band instanceof Map<?, ?> fields && fields.get(key) instanceof String name) {
+        return name;
+      }
+    }
+    return "";
+  }
+
   /** Returns the bands with the field names of STAC 1.1. Version 1.0 has {@code raster:bands}. */
   private static List<Map<String, Object>> listBands(Map<String, Object> owner) {
     List<Map<String, Object>> bands = StacAssets.getObjects(owner, "bands");

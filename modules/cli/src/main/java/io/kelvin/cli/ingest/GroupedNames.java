@@ -104,6 +104,7 @@ public final class GroupedNames {
             (_, key) ->
                 file.getLayout().matchesByIndex()
                     && (key.equals(DeclarationKeys.DESCRIPTION)
+                        || key.equals(DeclarationKeys.BAND_NAME)
                         || key.equals(DeclarationKeys.UNLABELLED_DIMENSIONS)));
   }
 

@@ -58,6 +58,7 @@ public record SourceOptions(
                         band.units()))
             .toList(),
         asset.collectionFailure(),
-        List.of("--stac=" + asset.itemLocation(), "--asset=" + asset.key()));
+        List.of("--stac=" + asset.itemLocation(), "--asset=" + asset.key()),
+        asset.bandNames());
   }
 }

@@ -26,12 +26,13 @@ final class BandDeclarations {
    * Units that are not the band's own are only declared, since the tile's bytes must stay those
    * that earlier releases acknowledged.
    *
-   * @param statedUnits those of the file's source, or an empty string
+   * @param statedUnits those of the file's source, or an empty string; likewise {@code statedName}
    */
-  static Map<String, String> findDeclarations(GdalMetadata metadata, int band, String statedUnits) {
+  static Map<String, String> findDeclarations(
+      GdalMetadata metadata, int band, String statedUnits, String statedName) {
     Map<String, String> values =
         QuantityAttributes.findDeclarations(name -> metadata.getItem(band, name));
-    if (metadata.getUnits(band).isEmpty()) {
+    if (metadata.getUnits(band).isEmpty() || !statedUnits.isEmpty()) {
       String units =
           Stream.of(
                   statedUnits,
@@ -44,16 +45,11 @@ final class BandDeclarations {
               .orElse("");
       values.put(DeclarationKeys.UNITS, "%.160s".formatted(units));
     }
-    String description = QuantityAttributes.normalizeText(metadata.getDescription(band));
-    if (DATE.matcher(description).find()) {
-      // A description that names the scene differs between the files of one quantity.
-      description =
-          NUMBERED_WORD
-              .matcher(description)
-              .replaceAll("")
-              .replaceAll("[^\\p{L}\\d]+", " ")
-              .strip();
+    String name = normalizeDescription(statedName);
+    if (!DEFAULT_DESCRIPTION.matcher(name).matches()) {
+      values.put(DeclarationKeys.BAND_NAME, name);
     }
+    String description = normalizeDescription(metadata.getDescription(band));
     // A wavelength identifies its band in the source, where an alias can match two calibrations.
     if (!DEFAULT_DESCRIPTION.matcher(description).matches()
         && Stream.of("wavelength", "WAVELENGTH", "CENTRAL_WAVELENGTH_UM")
@@ -61,5 +57,13 @@ final class BandDeclarations {
       values.put(DeclarationKeys.DESCRIPTION, description);
     }
     return values;
+  }
+
+  /** Omits the words that name a scene, which differ between the files of one quantity. */
+  private static String normalizeDescription(String text) {
+    String description = QuantityAttributes.normalizeText(text);
+    return DATE.matcher(description).find()
+        ? NUMBERED_WORD.matcher(description).replaceAll("").replaceAll("[^\\p{L}\\d]+", " ").strip()
+        : description;
   }
 }

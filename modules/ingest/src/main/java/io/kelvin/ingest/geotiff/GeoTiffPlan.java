@@ -61,6 +61,7 @@ public final class GeoTiffPlan implements TilePlan {
   private record Plane(NumericArray array, BitSet omitted) {}
 
   private final @Nullable String granuleKey;
+  private final List<String> statedNames;
   private final TiffRaster raster;
   private final PixelMasks masks;
   private final PixelTransform transform;
@@ -81,6 +82,7 @@ public final class GeoTiffPlan implements TilePlan {
   public GeoTiffPlan(InputFile file, Path path, Layout layout, LayoutRequest request) {
     IngestOptions options = layout.options();
     granuleKey = layout.granuleKey();
+    statedNames = request.statements().bandNames();
     if (options.lat() != null || options.lon() != null) {
       throw Failures.createInvalid(
           "--lat and --lon do not apply to GeoTIFF, whose tags give the coordinates");
@@ -446,7 +448,10 @@ public final class GeoTiffPlan implements TilePlan {
       declarations.put(
           band.name,
           BandDeclarations.findDeclarations(
-              metadata, band.index, statedPacking.getUnits(band.index)));
+              metadata,
+              band.index,
+              statedPacking.getUnits(band.index),
+              statedNames.size() == raster.bandCount ? statedNames.get(band.index) : ""));
       bandSources
           .findSource(band.index, band.name)
           .ifPresent(source -> sources.put(band.name, source));

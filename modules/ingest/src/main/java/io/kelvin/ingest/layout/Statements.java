@@ -10,13 +10,15 @@ import org.jspecify.annotations.Nullable;
  * @param bands the packing of a GeoTIFF, in the order of its bands; a single entry is for them all
  * @param lookupFailure why further statements about the scaling could not be read
  * @param sourceWords the flags that name the file together with its statements, if there are such
+ * @param bandNames in the file's order; empty where none is stated
  */
 public record Statements(
     Origin origin,
     @Nullable String time,
     List<Band> bands,
     @Nullable String lookupFailure,
-    List<String> sourceWords) {
+    List<String> sourceWords,
+    List<String> bandNames) {
   public static final Statements NONE = ofManifest(null);
 
   /** Only a manifest's statements apply to other formats than GeoTIFF. */
@@ -40,6 +42,15 @@ public record Statements(
       @Nullable String dataType,
       boolean isChosenByName,
       String units) {}
+
+  public Statements(
+      Origin origin,
+      @Nullable String time,
+      List<Band> bands,
+      @Nullable String lookupFailure,
+      List<String> sourceWords) {
+    this(origin, time, bands, lookupFailure, sourceWords, List.of());
+  }
 
   public static Statements ofManifest(@Nullable String time) {
     return new Statements(Origin.MANIFEST, time, List.of(), null, List.of());
