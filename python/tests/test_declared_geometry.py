@@ -67,6 +67,14 @@ def test_meridian_with_other_values_keeps_both_columns(client: kelvin.Client, tm
         assert aggregate_file(client, path, "sum", "band_1") == [45]
 
 
+def test_warnings_outlive_a_failed_file(client: kelvin.Client, tmp_path: Path) -> None:
+    transform = rasterio.Affine(90, 0, -225, 0, -30, 30)
+    write_image(tmp_path / "grid.tif", np.arange(10.0).reshape(2, 5), "EPSG:4326", transform)
+    (tmp_path / "empty.nc").touch()
+    with pytest.warns(Warning, match="one meridian"), pytest.raises(kelvin.IngestError, match=r"empty\.nc"):
+        client.ingest(tmp_path.name, tmp_path)
+
+
 @pytest.mark.parametrize(
     ("code", "lon", "lat"), [(4301, 139.7, 35.7), (4267, -100.0, 40.0), (4230, 2.0, 48.0), (4269, -100.0, 40.0)]
 )

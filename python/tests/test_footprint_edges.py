@@ -111,6 +111,18 @@ def test_exact_coordinates_are_not_moved_to_a_near_edge(client: kelvin.Client, t
     assert query_file(client, tmp_path / "grid.nc", area).coverage.item() == pytest.approx(0.95, abs=1e-3)
 
 
+@pytest.mark.parametrize("scale", [1, 0.01])
+def test_coarse_integer_axes_are_exact(client: kelvin.Client, tmp_path: Path, scale: float) -> None:
+    axis = np.array([0, 5, 10]) * scale
+    file = xr.Dataset({"band_1": (("lat", "lon"), np.float32([[0, 100, 0]] * 3))}, {"lat": axis, "lon": axis})
+    for name in ("lat", "lon") if scale != 1 else ():
+        file[name].encoding = {"dtype": "int16", "scale_factor": scale, "_FillValue": -(2**15)}
+    file.to_netcdf(tmp_path / "grid.nc")
+    area = {"bbox": [0, 4 * scale, 10 * scale, 6 * scale], "grid": {"width": 5, "height": 1}}
+    result = query_file(client, tmp_path / "grid.nc", area)
+    np.testing.assert_allclose(result.average, [[0, 75, 100, 75, 0]], atol=1e-3)
+
+
 @pytest.mark.parametrize("name", RASTERS)
 def test_projected_geotiff(client: kelvin.Client, tmp_path: Path, name: str) -> None:
     crs, min_x, min_y, step = RASTERS[name]

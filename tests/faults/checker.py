@@ -17,6 +17,7 @@ from faults.history import Event
 
 _REFERENCE_PROCESS_COUNT = 4
 _TERMINAL_STATES = {"succeeded", "failed", "cancelled"}
+_LAYOUT_ONLY_VERSIONS_LEVEL = 6
 _OUTAGE_CODES = {
     "corrupt_data",
     "data_unavailable",
@@ -266,8 +267,9 @@ class Checker:
             return False
         commits = list(itertools.chain.from_iterable(self._commits.values()))
         start_times = [commit.write["start"] for commit in commits if commit.version > version]
-        if self._events["compaction"] and all(commit.version != version + 1 for commit in commits):
-            # A swap can have taken the next version, at any time after the earlier writes.
+        is_earlier_level = self._events["setup"][0].get("max_feature_level") in range(_LAYOUT_ONLY_VERSIONS_LEVEL)
+        if is_earlier_level and self._events["compaction"] and all(commit.version != version + 1 for commit in commits):
+            # Below that level a swap expires snapshots. One can have taken the next version, at any time after the earlier writes.
             start_times.append(
                 max((commit.write["start"] for commit in commits if commit.version <= version), default=0)
             )

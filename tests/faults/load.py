@@ -28,11 +28,16 @@ _BURST_QUERY_COUNT = 4
 _STATUS_LAG_SECONDS = 2
 
 
-def ingest_base_tiles(session: Session, snapshot_retention_seconds: float | None, workload: str = "default") -> None:
+def ingest_base_tiles(
+    session: Session,
+    snapshot_retention_seconds: float | None,
+    workload: str = "default",
+    max_feature_level: int | None = None,
+) -> None:
     """Begin a history."""
     target = session.target
     fields = {"dataset": target.dataset, "snapshot_retention_seconds": snapshot_retention_seconds, "workload": workload}
-    target.history.record_event("setup", get_time(), **fields)
+    target.history.record_event("setup", get_time(), **fields, max_feature_level=max_feature_level)
     for content in range(model.BASE_CONTENT_COUNT):
         _ingest_tile(session, f"base-{content}", content)
 

@@ -99,7 +99,7 @@ class Testbed:
             options.is_compacted,
         )
         self.session = Session(self.target, Random(0))
-        load.ingest_base_tiles(self.session, SNAPSHOT_RETENTION_SECONDS, options.workload)
+        load.ingest_base_tiles(self.session, SNAPSHOT_RETENTION_SECONDS, options.workload, options.max_feature_level)
         if options.starts_with_segments:
             self.compact_and_release(self.session)
 

@@ -15,6 +15,13 @@ record CoordinatePrecision(Axis latitude, Axis longitude) {
   /** With a larger error, the two sides of a footprint could meet. */
   static final double MAX_FRACTION = 1.0 / 4;
 
+  /**
+   * About 11 m, with room for a float32 scale. The centres of a grid are commonly exact multiples
+   * of a coarser packing, such as 0.01 or whole degrees, so a tolerance of that size would move
+   * exact sides.
+   */
+  private static final double MAX_ROUNDING_STEP_DEGREES = 1.001e-4;
+
   static CoordinatePrecision forTile(TileIndex index) {
     return new CoordinatePrecision(
         new Axis(index.isFloat32(LAT_COLUMN), index.getPackingStep(LAT_COLUMN), 90),
@@ -43,8 +50,7 @@ record CoordinatePrecision(Axis latitude, Axis longitude) {
         // A corner that is extrapolated along both axes has four times the error of a centre.
         error += Math.max(2 * Math.ulp((float) corners[0]), Math.ulp(maxDegrees));
       }
-      // Integers that are too coarse to tell a pixel's sides apart are exact multiples.
-      if (packingStep <= MAX_FRACTION * extent) {
+      if (packingStep <= MAX_ROUNDING_STEP_DEGREES) {
         error += packingStep;
       }
       return Math.min(MAX_FRACTION, error / extent);
