@@ -26,4 +26,7 @@ A failed listing may hide the tile's file, so after one nothing is superseded.
 | Only if the command has the name twice | The id would depend on the command, and `--replace` with next month's archive alone would still end last month's tile |
 | **Only if another archive's tile has the name, and the catalog finds no duplicate** | Chosen (K790). A revision in a renamed archive still replaces its tile |
 
+The first version looked the name up once, and took archives of one name for one archive. A tester then lost three of four days with concurrent commands, with `1/download.zip` to
+`4/download.zip`, and with URLs that differ in their query (K796). A member without a tile of its own is now sent without `replace`, so the catalog decides each race, and the last id has a hash of its location.
+
 The shard is that of the plain name, so one machine sees all members of that name, in turn.

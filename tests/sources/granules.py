@@ -10,7 +10,7 @@ from rasterio.transform import from_origin
 import kelvin
 
 PIXEL_COUNT = 12
-DOUBLING_SIDECAR = b'<PAMDataset><PAMRasterBand band="1"><Scale>2</Scale></PAMRasterBand></PAMDataset>'
+DOUBLING_SIDECAR = b'<PAMDataset><!-- <html> --><PAMRasterBand band="1"><Scale>2</Scale></PAMRasterBand></PAMDataset>'
 
 
 def write_granule(path: Path, day: int, value: int = 1) -> Path:

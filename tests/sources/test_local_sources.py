@@ -5,6 +5,7 @@ import gzip
 import io
 import json
 import os
+import subprocess
 import tarfile
 import zipfile
 from pathlib import Path
@@ -159,3 +160,18 @@ def test_loses_no_file_that_resembles_another(cluster: LocalCluster, client: kel
     errors = list_errors(cluster.run_command("ingest", "others", directory, status=2))
     assert "concatenated" in errors[str(directory / "twice.tar")]
     assert "not supported" in errors["B04.jp2"]
+
+
+def test_reads_or_names_variants_of_gnu_tar(client: kelvin.Client, tmp_path: Path) -> None:
+    write_granule(tmp_path / "data/a.nc", 0)
+    subprocess.run(["tar", "--listed-incremental=snapshot", "-cf", "incremental.tar", "data"], cwd=tmp_path, check=True)
+    client.ingest("incremental", tmp_path / "incremental.tar")
+    assert sum_by_day(client, "incremental") == {0: PIXEL_COUNT}
+
+    with (tmp_path / f"data/{'x' * 100}.nc").open("wb") as file:
+        for index in range(8):  # a header holds four extents
+            file.seek(index << 16)
+            file.write(b"data")
+    subprocess.run(["tar", "--sparse", "--format=gnu", "-cf", "sparse.tar", "data"], cwd=tmp_path, check=True)
+    with pytest.raises(kelvin.IngestError, match="sparse member"):
+        client.ingest("sparse", tmp_path / "sparse.tar")

@@ -3,6 +3,7 @@
 import hashlib
 import json
 import zipfile
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -10,6 +11,7 @@ from clusters.local import LocalCluster
 
 import kelvin
 from sources.granules import PIXEL_COUNT, sum_by_day, write_granule
+from sources.servers import FileServer
 
 FILLER_COUNT = 300
 """More sources than the command lists before its first uploads have ended."""
@@ -124,3 +126,21 @@ def test_archives_share_a_member_name(cluster: LocalCluster, client: kelvin.Clie
         "february_v2.zip/data.nc",
         "march.zip/data.nc",
     }
+
+
+@pytest.mark.parametrize(
+    ("url_pattern", "worker_count"), [("{}.zip", 4), ("{}/download.zip", 1), ("download.zip?day={}", 1)]
+)
+def test_members_of_different_days_never_replace_each_other(
+    client: kelvin.Client, server: FileServer, tmp_path: Path, url_pattern: str, worker_count: int
+) -> None:
+    def ingest_day(day: int, member: Path) -> None:
+        url_path = url_pattern.format(day)
+        write_archive(server.directory / url_path.partition("?")[0], member, "data.nc")
+        client.ingest(tmp_path.name, f"{server.url}/{url_path}", replace=True)
+
+    for value in (1, 2):
+        members = [write_granule(tmp_path / f"{day}.nc", day, value) for day in range(4)]
+        with ThreadPoolExecutor(worker_count) as workers:
+            list(workers.map(ingest_day, range(4), members))
+        assert sum_by_day(client, tmp_path.name) == dict.fromkeys(range(4), value * PIXEL_COUNT)

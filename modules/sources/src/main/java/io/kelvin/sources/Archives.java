@@ -17,9 +17,11 @@ import java.util.zip.CheckedInputStream;
 import java.util.zip.ZipException;
 import org.apache.commons.compress.archivers.tar.TarArchiveEntry;
 import org.apache.commons.compress.archivers.tar.TarArchiveInputStream;
+import org.apache.commons.compress.archivers.tar.TarConstants;
 import org.apache.commons.compress.archivers.zip.ZipArchiveEntry;
 import org.apache.commons.compress.archivers.zip.ZipFile;
 import org.apache.commons.io.input.BoundedInputStream;
+import org.jspecify.annotations.Nullable;
 
 /** Extracts tar and zip archives. Links are created last, and only to other members. */
 public final class Archives {
@@ -34,6 +36,9 @@ public final class Archives {
   private static final int MAX_TAR_PADDING_BYTES = 4 << 20;
   private static final int MAX_LINK_BYTES = 4096;
   private static final int MAX_LINK_DEPTH = 40;
+
+  /** The type of a directory in an incremental archive, whose content is a list of names. */
+  private static final byte GNU_DIRECTORY_LIST = 'D';
 
   private Archives() {}
 
@@ -112,7 +117,7 @@ public final class Archives {
             BoundedInputStream.builder().setInputStream(packaging.decompressStream(file)).get();
         var tar = new TarArchiveInputStream(bytes, "UTF-8")) {
       long membersEnd = 0;
-      for (TarArchiveEntry entry; (entry = tar.getNextEntry()) != null; ) {
+      for (TarArchiveEntry entry; (entry = readHeader(tar)) != null; ) {
         if (!entry.isCheckSumOK()) {
           throw new IOException("a header fails its checksum");
         }
@@ -122,6 +127,10 @@ public final class Archives {
           links.put(
               entry.getName(),
               new Link(base.resolveSibling(entry.getLinkName()), entry.isSymbolicLink()));
+        } else if (entry.getLinkFlag() == GNU_DIRECTORY_LIST) {
+          // The library neither reads nor skips a directory's content.
+          bytes.skipNBytes(
+              Math.ceilDiv(entry.getSize(), tar.getRecordSize()) * tar.getRecordSize());
         } else if (entry.isFile()) {
           writeMember(entry.getName(), tar, staging);
         } else if (entry.getSize() > 0) {
@@ -138,6 +147,31 @@ public final class Archives {
       if (bytes.getCount() - membersEnd < TAR_END_BYTES) {
         throw new IOException("it has no end marker");
       }
+    }
+  }
+
+  /** After a long name, the library reads the extension of a GNU sparse map twice. */
+  private static @Nullable TarArchiveEntry readHeader(TarArchiveInputStream tar)
+      throws IOException {
+    try {
+      TarArchiveEntry entry = tar.getNextEntry();
+      checkSparseMap(entry);
+      return entry;
+    } catch (IOException failure) {
+      checkSparseMap(tar.getCurrentEntry());
+      throw failure;
+    }
+  }
+
+  private static void checkSparseMap(@Nullable TarArchiveEntry entry) {
+    if (entry != null
+        && entry.isOldGNUSparse()
+        && entry.isExtended()
+        && entry.getName().getBytes(StandardCharsets.UTF_8).length >= TarConstants.NAMELEN) {
+      throw new KelvinException(
+          ErrorCode.INVALID_INPUT,
+          "the sparse member '%s' has a path of 100 bytes or more, which is not supported in GNU's format; extract the archive, or create it with --format=pax"
+              .formatted(entry.getName()));
     }
   }
 

@@ -80,7 +80,7 @@ final class SidecarLookup {
   private static boolean deleteIfOtherContent(Path path, Kind kind) {
     try (InputStream stream = Files.newInputStream(path)) {
       String start = new String(stream.readNBytes(SNIFFED_BYTES), StandardCharsets.ISO_8859_1);
-      return (start.matches("(?is).*<(!doctype )?html.*")
+      return ((start.matches("(?is).*<(!doctype )?html.*") && !start.contains("<PAMDataset"))
               || (kind != Kind.MASK && Sidecars.isTiff(path)))
           && Files.deleteIfExists(path);
     } catch (IOException failure) {

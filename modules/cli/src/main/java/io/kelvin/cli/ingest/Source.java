@@ -7,7 +7,6 @@ import io.kelvin.sources.SourceFile;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +22,7 @@ public record Source(
     @Nullable Member member,
     @Nullable Scene scene) {
   private static final String MEMBER_SEPARATOR = "!/";
+  private static final int ID_HASH_LENGTH = 16;
 
   /** The position of a file in {@code archive}. */
   record Member(SourceFile archive, Optional<String> archiveRevision, String path) {}
@@ -41,28 +41,22 @@ public record Source(
         entry.tileId(), () -> Packaging.getUncompressedName(getFile().getName()));
   }
 
-  /** Returns {@code ARCHIVE/NAME}, the id of a member whose name another archive's member has. */
-  Optional<String> findQualifiedId() {
-    return member == null || entry.tileId() != null
-        ? Optional.empty()
-        : qualifyLocation(getLocation());
-  }
-
-  /** Returns the qualified id of the member at {@code location}; nothing for another file. */
-  static Optional<String> qualifyLocation(String location) {
-    int separatorIndex = location.indexOf(MEMBER_SEPARATOR);
-    if (separatorIndex < 0) {
-      return Optional.empty();
-    }
-    String archiveName =
-        location.substring(location.lastIndexOf('/', separatorIndex) + 1, separatorIndex);
-    String memberName = location.substring(location.lastIndexOf('/') + 1);
-    return Optional.of(archiveName + "/" + Packaging.getUncompressedName(memberName));
-  }
-
-  /** Returns each id that the tile of this source can have. */
+  /**
+   * Returns each id that the tile of this source can have, in order of preference. A member whose
+   * name is taken gets {@code ARCHIVE/NAME}, or else {@code ARCHIVE~HASH/NAME}, which is its own.
+   */
   List<String> listTileIds() {
-    return Stream.concat(Stream.of(getTileId()), findQualifiedId().stream()).toList();
+    String name = getTileId();
+    if (member == null || entry.tileId() != null) {
+      return List.of(name);
+    }
+    String archiveName = member.archive.getName();
+    String hash = Sha256.computeHex(new byte[0], getIdentity()).substring(0, ID_HASH_LENGTH);
+    return List.of(name, archiveName + "/" + name, archiveName + "~" + hash + "/" + name);
+  }
+
+  static boolean isMemberLocation(String location) {
+    return location.contains(MEMBER_SEPARATOR);
   }
 
   String getLocation() {

@@ -6,8 +6,10 @@ import io.kelvin.core.DuplicateTile;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.core.TileMetadata;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,10 +21,11 @@ final class TileTarget {
   private final CommandTiles commandTiles;
   private final TileUploader uploader;
   private final ConflictOptions options;
+  private final List<String> candidateIds;
   private String tileId;
 
-  /** Set while the member's name is the id of a tile from an archive of another name. */
-  private @Nullable String alternativeId;
+  /** False for an archive's member that has no tile yet, and whose name another may take. */
+  private boolean isSettled;
 
   /** Why {@code --replace} does not apply to this source. */
   private @Nullable String obstacle;
@@ -34,10 +37,15 @@ final class TileTarget {
     this.commandTiles = commandTiles;
     this.uploader = uploader;
     this.options = options;
+    candidateIds = source.listTileIds();
     tileId = source.getTileId();
-    source.findQualifiedId().ifPresent(this::chooseMemberId);
-    if (alternativeId == null) {
-      obstacle = findObstacle().orElse(null);
+    if (candidateIds.size() == 1) {
+      settleId(tileId);
+    } else {
+      candidateIds.stream()
+          .filter(id -> fetchLocation(id).filter(location -> isOwnTile(id, location)).isPresent())
+          .findFirst()
+          .ifPresent(this::settleId);
     }
   }
 
@@ -45,16 +53,17 @@ final class TileTarget {
     return tileId;
   }
 
-  private void chooseMemberId(String qualifiedId) {
-    Optional<String> holder = fetchLocation(tileId).flatMap(Source::qualifyLocation);
-    if (holder.filter(qualifiedId::equals).isPresent()) {
-      return;
-    }
-    if (fetchLocation(qualifiedId).isPresent()) {
-      tileId = qualifiedId;
-    } else if (holder.isPresent()) {
-      alternativeId = qualifiedId;
-    }
+  private void settleId(String id) {
+    tileId = id;
+    isSettled = true;
+    obstacle = findObstacle().orElse(null);
+  }
+
+  /** A tile of a plain file with the member's name counts too, as if that was extracted. */
+  private boolean isOwnTile(String id, String location) {
+    return id.equals(candidateIds.getLast())
+        || isOwnLocation(location)
+        || !Source.isMemberLocation(location);
   }
 
   /** Returns the recorded source of the live tile {@code id}, which may be empty. */
@@ -86,12 +95,12 @@ final class TileTarget {
 
   /** Returns the acknowledgement. */
   Map<String, Object> sendTile(TileInput.Sender sender) {
-    if (alternativeId != null) {
-      Optional<Map<String, Object>> acknowledgement = sendBesideHolder(sender, alternativeId);
+    for (int index = 0; !isSettled; index++) {
+      Optional<Map<String, Object>> acknowledgement = tryId(sender, candidateIds.get(index));
       if (acknowledgement.isPresent()) {
+        tileId = candidateIds.get(index);
         return acknowledgement.get();
       }
-      obstacle = findObstacle().orElse(null);
     }
     if (obstacle == null) {
       return sender.sendTile(tileId, options);
@@ -108,28 +117,37 @@ final class TileTarget {
     }
   }
 
-  /** Returns nothing if the member is a revision of the tile that has its name. */
-  private Optional<Map<String, Object>> sendBesideHolder(
-      TileInput.Sender sender, String qualifiedId) {
-    String holderId = tileId;
+  /**
+   * Uploads a member as {@code id}, without replacing that id's tile, which another command may
+   * commit at any time. Returns nothing if that settles the id, or if another member has it.
+   */
+  private Optional<Map<String, Object>> tryId(TileInput.Sender sender, String id) {
     try {
-      return Optional.of(sender.sendTile(holderId, new ConflictOptions(false, false, _ -> true)));
+      return Optional.of(sender.sendTile(id, new ConflictOptions(false, false, _ -> true)));
     } catch (KelvinException failure) {
       if (failure.getCode() != ErrorCode.CONFLICT) {
         throw failure;
       }
-    }
-    Map<String, Object> acknowledgement;
-    try {
-      acknowledgement = sender.sendTile(qualifiedId, new ConflictOptions(false, false, _ -> true));
-    } catch (KelvinException failure) {
-      DuplicateTile duplicate = DuplicateTile.parseConflict(failure).orElseThrow(() -> failure);
-      if (duplicate.tileId().equals(holderId)) {
+      Optional<String> duplicateId =
+          DuplicateTile.parseConflict(failure).map(DuplicateTile::tileId);
+      if (duplicateId.isEmpty()) {
+        if (isOwnTile(id, fetchLocation(id).orElseThrow(() -> failure))) {
+          settleId(id);
+        }
         return Optional.empty();
       }
-      acknowledgement = sender.sendTile(qualifiedId, options);
+      if (candidateIds.contains(duplicateId.get())) {
+        settleId(duplicateId.get()); // The member is that tile's revision.
+        return Optional.empty();
+      }
+      if (!options.replace() && !options.keepBoth()) {
+        throw failure;
+      }
+      // The id is checked between the upload's two requests, and its base version covers the rest.
+      Predicate<String> isProtected = options.isInBatch().or(_ -> fetchLocation(id).isPresent());
+      return Optional.of(
+          sender.sendTile(
+              id, new ConflictOptions(!options.keepBoth(), options.keepBoth(), isProtected)));
     }
-    tileId = qualifiedId;
-    return Optional.of(acknowledgement);
   }
 }
