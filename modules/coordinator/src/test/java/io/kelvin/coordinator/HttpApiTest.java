@@ -7,9 +7,11 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.protobuf.ByteString;
 import io.kelvin.catalog.CatalogState;
+import io.kelvin.catalog.DeletionBatch;
 import io.kelvin.cluster.NodeConfig;
 import io.kelvin.coordinator.http.HttpApi;
 import io.kelvin.core.Json;
+import io.kelvin.fakes.KnownBugs;
 import io.kelvin.protocol.CoordinatorMemory;
 import io.kelvin.protocol.CoordinatorMemory.Share;
 import io.kelvin.protocol.DriverMethods;
@@ -365,6 +367,30 @@ class HttpApiTest {
         catalog.getNodes(),
         catalog.getRetention(),
         catalog.getLayouts("swath"));
+  }
+
+  @Test
+  void noSnapshotHasAPartOfABulkDeletion() throws IOException {
+    replaceClusterWithLatestLevel();
+    cluster.ingestTiles(DeletionBatch.MAX_TILE_COUNT);
+    long baseVersion = cluster.catalog.getVersion();
+    for (Object after = 0L; after != null; ) {
+      String body =
+          Json.write(
+              Map.of(
+                  "filter",
+                  Map.of("id_pattern", "*"),
+                  "base_version",
+                  baseVersion,
+                  "after",
+                  after));
+      after = getJson(200, "POST", "/v1/datasets/swath/deletions", body).get("next_after");
+    }
+    assertEquals(List.of(), cluster.getLiveTiles());
+    KnownBugs.expectFailure(
+        "K716",
+        cluster.catalog.getVersion() > baseVersion + 1,
+        "each batch of a deletion takes a version");
   }
 
   @Test

@@ -273,7 +273,7 @@ public final class ContinuousBackups implements CatalogBackups {
       }
       if (!isSaved && !isLagging && !waiter.position().equals(getAcknowledgedPosition())) {
         LOG.warn(
-            "version {} is acknowledged, but the storage nodes have not taken its backup",
+            "version {} is committed, but the storage nodes have not taken its backup",
             waiter.position().getVersion());
         isLagging = true;
       }
