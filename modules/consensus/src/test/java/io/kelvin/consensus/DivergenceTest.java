@@ -1,6 +1,7 @@
 package io.kelvin.consensus;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.protobuf.Empty;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -42,7 +44,9 @@ class DivergenceTest {
           followerIds.stream()
               .collect(Collectors.toMap(id -> id, id -> getSnapshotIndex(group, id)));
 
-      publishDigests(group);
+      for (String id : followerIds) {
+        publishDigestsUntil(group, () -> !group.getMember(id).getValues().contains("corrupt"));
+      }
       assertEquals(values, group.waitForAgreement());
       for (String id : followerIds) {
         TestGroup.waitUntil(
@@ -70,8 +74,8 @@ class DivergenceTest {
       Member diverged = group.getMember("b");
       corruptState(diverged);
       group.commit("first");
-      publishDigests(group);
-      TestGroup.waitUntil("b is not ready", () -> !diverged.isReady());
+      publishDigestsUntil(group, () -> diverged.getValues().isEmpty());
+      assertFalse(diverged.isReady());
 
       // Its log and its vote still count.
       group.setIsolated("c", true);
@@ -84,7 +88,7 @@ class DivergenceTest {
               .callMember("a", RaftMethods.GET_STATUS, Empty.getDefaultInstance())
               .join()
               .getLastIndex();
-      group.waitForStatus("c", status -> status.getLastIndex() == lastIndex);
+      group.waitForStatus("c", status -> status.getLastIndex() >= lastIndex);
       group.allowCandidacy("b");
       group.setIsolated("a", true);
       TestGroup.sleepMillis(2_000);
@@ -124,9 +128,15 @@ class DivergenceTest {
     CompletableFuture.runAsync(member.state::corruptValues, member.loop).join();
   }
 
-  private static void publishDigests(TestGroup group) {
-    Member leader = group.waitForLeader();
-    CompletableFuture.runAsync(leader.log::publishDigests, leader.loop).join();
+  /** A leader that is elected again must publish them again. */
+  private static void publishDigestsUntil(TestGroup group, BooleanSupplier condition) {
+    TestGroup.waitUntil(
+        "the members have compared digests",
+        () -> {
+          Member leader = group.waitForLeader();
+          CompletableFuture.runAsync(leader.log::publishDigests, leader.loop).join();
+          return condition.getAsBoolean();
+        });
   }
 
   private static long getSnapshotIndex(TestGroup group, String id) {
