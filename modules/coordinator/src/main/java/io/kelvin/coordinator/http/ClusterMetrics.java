@@ -97,7 +97,7 @@ final class ClusterMetrics {
     addGauge(
         "damaged_tiles",
         "Tiles with a block that is damaged on every replica",
-        leader.replication().getBlockRepair().countDamagedTiles());
+        (double) leader.replication().getBlockRepair().countDamagedTiles());
     addGauge(
         "under_replicated_results",
         "Results with a slice that lacks a copy",
