@@ -21,7 +21,7 @@ evaluated against the nodes' states in the step of the event loop that submits t
 
 ## What the rule does not cover
 
-- A node that was down at a release deletes its copy when it returns, without a new check: the catalog has no record of that file any more.
+- A node that was down at a release deletes its copy when it returns. That is checked again only while tiles are lost.
 - The status counts a running node in maintenance or in a drain, although no deletion relies on it. Its copies can be read, and the documented rolling restart waits for a count of 0.
 
 ## Unverified replicas

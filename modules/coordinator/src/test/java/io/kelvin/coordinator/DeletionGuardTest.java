@@ -18,7 +18,7 @@ class DeletionGuardTest {
   private static final long HOLD_MILLIS = 60_000;
   private static final long MAINTENANCE_MILLIS = 86_400_000;
 
-  private enum Condition {
+  enum Condition {
     MAINTENANCE,
     DRAIN,
     DISK_FAULT,
