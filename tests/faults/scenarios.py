@@ -86,18 +86,22 @@ def find_replica_file(node: IsolatedNode, tile_bytes: bytes) -> Path:
     return next(path for path in node.list_files("tiles") if path.read_bytes().endswith(tile_bytes))
 
 
-def find_replica_files(testbed: Testbed) -> list[Path]:
-    """Return the copies, on the nodes of get_replica_nodes, of one file with readings of the tile base-0."""
+def list_base_files(testbed: Testbed, node: IsolatedNode) -> list[Path]:
+    """Return the node's files with readings of the tile base-0."""
     tile_bytes = testbed.target.tiles[0].encoded_bytes
     # A segment's description has each member's id after its length.
     member_bytes = len("base-0").to_bytes(2, "little") + b"base-0"
+    return [
+        path
+        for path in node.list_files("tiles")
+        if (content := path.read_bytes()).endswith(tile_bytes) or member_bytes in content
+    ]
+
+
+def find_replica_files(testbed: Testbed) -> list[Path]:
+    """Return the copies, on the nodes of get_replica_nodes, of one file with readings of the tile base-0."""
     paths_by_name = [
-        {
-            path.name: path
-            for path in node.list_files("tiles")
-            if (content := path.read_bytes()).endswith(tile_bytes) or member_bytes in content
-        }
-        for node in get_replica_nodes(testbed)
+        {path.name: path for path in list_base_files(testbed, node)} for node in get_replica_nodes(testbed)
     ]
     name = min(set.intersection(*map(set, paths_by_name)))
     return [paths[name] for paths in paths_by_name]
@@ -311,6 +315,7 @@ def lose_unsynced_results(testbed: Testbed) -> None:
             session.release_query(submit["query_id"])
 
 
+@register_compacted_twin
 @register_uncached_scenario
 def recompute_lost_slices(testbed: Testbed) -> None:
     """Every copy is destroyed, or cut off, behind the leader's back. No kind of client notices."""

@@ -16,6 +16,7 @@ from faults.scenarios import (
     assert_error,
     find_replica_files,
     get_replica_nodes,
+    register_compacted_twin,
     register_uncached_scenario,
 )
 from faults.testbed import Testbed
@@ -140,6 +141,7 @@ def corrupt_both_replicas(testbed: Testbed) -> None:
     assert wait_until(lambda: not _list_files(testbed, "corrupt"), RECOVERY_TIMEOUT_SECONDS)
 
 
+@register_compacted_twin
 @register_uncached_scenario
 def lose_block_on_full_disks(testbed: Testbed) -> None:
     """No partial file fits. The loss is reported all the same, and an ingest restores the tile once there is space."""
@@ -153,8 +155,11 @@ def lose_block_on_full_disks(testbed: Testbed) -> None:
             with path.open("r+b") as file:
                 os.pwrite(file.fileno(), bytes(length // 4), length // 2)
         assert_error(session.run_query_command("coarse", "auto"), ["data_unavailable"], "damaged on every replica")
-        assert cluster.get_status()["damaged_tile_count"] == 1
+        damaged_ids = [tile["tile_id"] for tile in cluster.get_status()["damaged_tiles"]]
+        assert "base-0" in damaged_ids, damaged_ids
         for node in cluster.get_nodes("storage"):
             node.set_disk_full(False)
         assert wait_until(lambda: "version" in session.put_tile("base-0", 0), RECOVERY_TIMEOUT_SECONDS)
+        for tile_id in damaged_ids:
+            assert "version" in session.put_tile(tile_id, int(tile_id.removeprefix("base-")))
     assert wait_until(lambda: not _list_files(testbed, "corrupt"), RECOVERY_TIMEOUT_SECONDS)

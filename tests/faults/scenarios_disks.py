@@ -14,7 +14,14 @@ from clusters.waiting import wait_until
 
 from faults import load
 from faults.injector import flip_bit
-from faults.scenarios import find_replica_files, get_replica_nodes, register_scenario, register_uncached_scenario
+from faults.scenarios import (
+    find_replica_files,
+    get_replica_nodes,
+    list_base_files,
+    register_compacted_twin,
+    register_scenario,
+    register_uncached_scenario,
+)
 from faults.testbed import Testbed
 
 READ_SYSCALLS = "pread64,preadv2,sendfile,copy_file_range"
@@ -120,10 +127,14 @@ def return_with_corrupt_files(testbed: Testbed) -> None:
     assert "digests" in testbed.session.run_query()
 
 
+@register_compacted_twin
 @register_scenario
 def repeat_ingest_without_copies(testbed: Testbed) -> None:
     """A repeated ingest restores a tile whose copies are corrupt but not yet found, or on dead nodes."""
     tile_bytes, random = testbed.target.tiles[0].encoded_bytes, Random(1)
+    nodes = testbed.cluster.get_nodes("storage")
+    # A salvage can restore a segment, and a tile that leaves one gets its own file.
+    contents = (tile_bytes, *(path.read_bytes() for node in nodes for path in list_base_files(testbed, node)))
 
     def assert_ingest_is_durable() -> None:
         write = testbed.session.run_ingest_command("base-0", 0, replace=False)
@@ -131,7 +142,7 @@ def repeat_ingest_without_copies(testbed: Testbed) -> None:
         for node_id in write["replicas"]:
             node = testbed.cluster.nodes[node_id]
             assert node.process, f"{node_id} is dead"
-            assert any(path.read_bytes().endswith(tile_bytes) for path in node.list_files("tiles")), node_id
+            assert any(path.read_bytes().endswith(contents) for path in node.list_files("tiles")), node_id
 
     with testbed.record_fault("no_intact_replica", is_tolerated=False):
         for path in find_replica_files(testbed):

@@ -84,7 +84,11 @@ public final class ComputeNode {
         new HeartbeatSender(
             runtime.getLeader(),
             new NodeLineage(config.dataDirectory(), List::of)
-                .setChangeListener(executor::clearCaches),
+                .setChangeListener(
+                    () -> {
+                      drivers.forgetEpochs();
+                      executor.clearCaches();
+                    }),
             loop,
             () ->
                 blobs

@@ -321,7 +321,6 @@ class SegmentAdoptionTest {
     long segmentId = writeSegment(tiles, 0, 1, 2, 3);
     swapFiles(getTileIds(), segmentId);
     restoreBackup(backup);
-    cluster.loop.runFor(COLLECTION_MILLIS);
     cluster.await(cluster.getLeader().replication().enableCollection(1));
 
     long rewrittenId = writeSegment(tiles.subList(0, 2), 0, 1, 2, 3);

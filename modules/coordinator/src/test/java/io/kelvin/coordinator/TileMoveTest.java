@@ -232,6 +232,9 @@ final class TileMoveTest extends SegmentAdoptionTest {
   }
 
   private void assertDriverHasPresentLayout(TestQuery query) {
+    assertTrue(
+        query.getRecord().getSpec().getLayoutVersion()
+            < cluster.catalog.getOldestLayoutVersion(DATASET));
     assertEquals(
         cluster.catalog.getFileLayout(DATASET).getVersion(),
         query.getDriverNode().drivers.get(query.id).getSpec().getLayoutVersion());

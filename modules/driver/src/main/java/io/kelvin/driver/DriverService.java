@@ -13,6 +13,7 @@ import io.kelvin.protocol.proto.StartDriverRequest;
 import io.kelvin.protocol.proto.StopDriverRequest;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
@@ -47,6 +48,12 @@ public final class DriverService {
 
   public int getDriverCount() {
     return drivers.size();
+  }
+
+  /** Stops every driver. After a restore of the catalog, a later driver can have a lower epoch. */
+  public void forgetEpochs() {
+    List.copyOf(drivers.values()).forEach(QueryDriver::stop);
+    greatestEpochs.clear();
   }
 
   private CompletableFuture<Empty> startDriver(StartDriverRequest request) {

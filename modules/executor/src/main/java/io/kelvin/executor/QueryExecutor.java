@@ -118,9 +118,11 @@ public final class QueryExecutor {
 
   /**
    * Drops what earlier queries have left. After a restore of the catalog, a blob id can name
-   * another tile, and a plan hash another plan.
+   * another tile, a plan hash another plan, and a later session can have a lower id.
    */
   public void clearCaches() {
+    List.copyOf(channels.keySet()).forEach(this::endQuery);
+    endedSessionIds.clear();
     resources.chunkSource().clear();
     resources.stateStore().clear();
   }

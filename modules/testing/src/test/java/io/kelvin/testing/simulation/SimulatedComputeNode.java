@@ -167,7 +167,12 @@ final class SimulatedComputeNode extends SimulatedDataNode {
     bandwidthProbe = new BandwidthProbe(transport, process);
     new HeartbeatSender(
             leader,
-            new NodeLineage().setChangeListener(executor::clearCaches),
+            new NodeLineage()
+                .setChangeListener(
+                    () -> {
+                      drivers.forgetEpochs();
+                      executor.clearCaches();
+                    }),
             process,
             this::createHeartbeat,
             response -> {
