@@ -44,11 +44,14 @@ def assert_conflict(client: kelvin.Client, dataset: str, path: Path, pattern: st
 
 def test_band_descriptions_must_agree_but_for_dates(client: kelvin.Client, tmp_path: Path) -> None:
     client.ingest("descriptions", write_raster(tmp_path, 1, "S1A_20260101T0530_VV"))
-    client.ingest("descriptions", write_raster(tmp_path, 2, "S1A_20260102T0612_VV"))
+    client.ingest("descriptions", write_raster(tmp_path, 2, "S1B_20260102T0612_VV"))
     client.ingest("descriptions", write_raster(tmp_path, 3))
     other = write_raster(tmp_path, 4, "S1A_20260104T0530_VH")
-    assert_conflict(client, "descriptions", other, "s1a vh.*s1a vv.*--match-by-index")
+    assert_conflict(client, "descriptions", other, "vh.*vv.*--match-by-index")
     client.ingest("descriptions", other, match_by_index=True)
+    client.ingest("levels", write_raster(tmp_path, 5, "T 850 hPa 31-Jan-2026"))
+    client.ingest("levels", write_raster(tmp_path, 6, "T 850 hPa 2026-02-01T06:00"))
+    assert_conflict(client, "levels", write_raster(tmp_path, 7, "T 500 hPa 2026-02-02"), "t 500 hpa.*t 850 hpa")
 
 
 def test_units_outside_the_band_must_agree(client: kelvin.Client, tmp_path: Path) -> None:

@@ -17,7 +17,6 @@ import io.kelvin.ingest.netcdf3.ClassicReader;
 import io.kelvin.ingest.source.Container;
 import io.kelvin.ingest.source.Failures;
 import io.kelvin.ingest.source.InputFile;
-import io.kelvin.ingest.source.RepeatedMeridians;
 import io.kelvin.ingest.source.TilePlan;
 import io.kelvin.ingest.source.TripolarFold;
 import java.io.IOException;
@@ -114,9 +113,7 @@ public final class TileSource implements AutoCloseable {
                 "reading needs %d MiB of heap, but %d MiB are available; select fewer --variables or split the file"
                     .formatted(neededBytes >> 20, availableBytes >> 20));
           }
-          TileData data =
-              TripolarFold.removeCells(
-                  RepeatedMeridians.removeColumns(plan.read(), warnings), warnings);
+          TileData data = TripolarFold.removeRepetitions(plan.read(), warnings);
           file.checkUnchanged();
           checkCoordinates(data);
           return data;

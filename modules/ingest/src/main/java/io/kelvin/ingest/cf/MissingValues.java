@@ -60,8 +60,7 @@ final class MissingValues {
 
   /**
    * Returns the {@code flag_values} that are codes among the values of a quantity, as 251 for land
-   * is in a sea-ice fraction: those other than 0 if the variable is scaled, and those outside 0 to
-   * 100 if it is a percentage.
+   * is in a sea-ice fraction: those outside 0 to 100, if the variable is scaled or a percentage.
    */
   static List<Number> findFlagCodes(
       Attributes attributes, PackedType storedType, PackedType type, @Nullable Scaling scaling) {
@@ -74,9 +73,7 @@ final class MissingValues {
     return toPackedValues(flags, storedType, type, null).stream()
         .filter(
             flag ->
-                isScaled
-                    ? flag.doubleValue() != 0
-                    : isPercentage && (flag.doubleValue() < 0 || flag.doubleValue() > 100))
+                (isScaled || isPercentage) && (flag.doubleValue() < 0 || flag.doubleValue() > 100))
         .toList();
   }
 

@@ -55,7 +55,8 @@ record NumericAttribute(String name, PackedType type, List<Number> numbers) {
       if (attribute == null) {
         String text = attributes.getText(name);
         if (normalizeName(name).endsWith("range")) {
-          text = RANGE_SEPARATOR.matcher(text).replaceFirst(",");
+          // A text with = is a legend.
+          text = text.contains("=") ? "" : RANGE_SEPARATOR.matcher(text).replaceFirst(",");
         }
         attribute = parseText(name, ANNOTATION.matcher(text).replaceAll(""));
       }

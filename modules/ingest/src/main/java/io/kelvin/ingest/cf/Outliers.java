@@ -21,6 +21,8 @@ record Outliers(double[] values, BitSet indices, boolean isLongitude) {
   /** A full circle, with the rounding of a repeated meridian. */
   private static final double MAX_LONGITUDE_SPAN = 360.01;
 
+  private static final double MAX_ORDERED_STEP_DEGREES = 10;
+
   static Outliers find(double[] values, IntPredicate isOutlier, boolean isLongitude) {
     BitSet indices = new BitSet();
     IntStream.range(0, values.length)
@@ -41,12 +43,25 @@ record Outliers(double[] values, BitSet indices, boolean isLongitude) {
     return indices.stream().anyMatch(index -> values[index] != values[indices.nextSetBit(0)]);
   }
 
+  /** Returns whether most steps between positions are too large for a track or a grid. */
+  boolean isScattered() {
+    double[] valid = streamValid().toArray();
+    long largeStepCount =
+        IntStream.range(1, valid.length)
+            .filter(
+                index ->
+                    Math.abs(Math.IEEEremainder(valid[index] - valid[index - 1], 360))
+                        > MAX_ORDERED_STEP_DEGREES)
+            .count();
+    return 2 * largeStepCount > valid.length;
+  }
+
   DoubleStream streamValid() {
     return Arrays.stream(values).filter(value -> !Double.isNaN(value));
   }
 
   /** Returns false if over half of the steps between an outlier and another value are jumps. */
-  private boolean areContinuous() {
+  boolean areContinuous() {
     DoubleStream.Builder innerSteps = DoubleStream.builder();
     DoubleStream.Builder boundarySteps = DoubleStream.builder();
     boolean hasInnerStep = false;

@@ -65,8 +65,14 @@ final class PositionLimits {
         Arrays.stream(values)
             .map(value -> Math.abs(value) <= MAX_LONGITUDE ? value : Double.NaN)
             .toArray();
-    Outliers outliers = Outliers.find(plausible, index -> needsWrapping(values[index]), true);
-    if (!isGridAxis(space) && !hasClosedRange(lon.packing()) && !outliers.areCoordinates()) {
+    boolean isAxis = isGridAxis(space);
+    Outliers outliers =
+        Outliers.find(
+            plausible,
+            index ->
+                needsWrapping(values[index]) && (isAxis || !StaleRanges.isAtTypeLimit(lon, index)),
+            true);
+    if (!isAxis && !hasClosedRange(lon.packing()) && !outliers.areCoordinates()) {
       return isClamped ? replaceValues(lon, values) : lon;
     }
     BitSet indices = outliers.indices();

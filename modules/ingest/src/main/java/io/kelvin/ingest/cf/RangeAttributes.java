@@ -40,7 +40,15 @@ final class RangeAttributes {
         NumericAttribute.findAllAnnotated(attributes, normalizedNames)) {
       Number number = isMinimum ? attribute.numbers().getFirst() : attribute.numbers().getLast();
       if (Double.isFinite(number.doubleValue())) {
-        (isMinimum ? minimums : maximums).add(new Bound(number, attribute.type()));
+        // Only CF and its relatives state packed values by an integer type.
+        boolean hasOpenUnits =
+            NumericAttribute.find(attributes, attribute.name()) == null
+                || (!attribute.name().matches("valid_.*|.*_DN"));
+        (isMinimum ? minimums : maximums)
+            .add(
+                hasOpenUnits && !attribute.type().isFloatingPoint()
+                    ? new Bound(number.doubleValue(), PackedType.FLOAT64)
+                    : new Bound(number, attribute.type()));
       }
     }
   }

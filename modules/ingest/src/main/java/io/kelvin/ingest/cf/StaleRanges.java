@@ -9,6 +9,7 @@ import io.kelvin.ingest.source.Failures;
 import io.kelvin.ingest.source.LatitudeAxis;
 import io.kelvin.ingest.source.NumericArray;
 import io.kelvin.ingest.source.SourceVariable;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.DoubleSummaryStatistics;
 import java.util.HashSet;
@@ -28,7 +29,9 @@ final class StaleRanges {
   /** More distinct values are no list of codes. */
   private static final int MAX_CODE_COUNT = 16;
 
-  private static final Pattern NINES = Pattern.compile("-?9{2,}(\\.(0|9+))?");
+  /** Nines, VIIRS's -999.3, -888, and the limits of 16 bits, which floating-point data inherit. */
+  private static final Pattern COMMON_CODE =
+      Pattern.compile("9{2,}\\.(0|9+)|-9{2,}\\.\\d+|-(\\d)\\2{2,}\\.0|(-?3276[78]|65535)\\.0");
 
   private StaleRanges() {}
 
@@ -57,30 +60,59 @@ final class StaleRanges {
                   ? values[index]
                   : Double.NaN);
     }
+    // Codes stay missing. A position such as -99.99 has only nines too, and so has an hour.
+    List<Number> missingValues = new ArrayList<>(column.packing().missingValues());
+    for (int index = 0; index < values.length; index++) {
+      if (Double.isNaN(kept[index])
+          && !Double.isNaN(values[index])
+          && (isAtTypeLimit(column, index)
+              || (!isPosition && values[index] <= -999 && isCommonCode(column, index)))) {
+        Number code = new NumericArray(column.type(), column.values()).getNumber(index);
+        if (!missingValues.contains(code) && missingValues.size() < 2 * MAX_CODE_COUNT) {
+          missingValues.add(code);
+        }
+        values[index] = Double.NaN;
+      }
+    }
     Outliers removed = Outliers.find(values, index -> Double.isNaN(kept[index]), isLongitude);
     if (removed.indices().isEmpty()) {
       return column;
     }
-    boolean isSingleCode =
-        !removed.hasSeveralValues() && isCommonCode(column, removed.indices().nextSetBit(0));
+    int first = removed.indices().nextSetBit(0);
+    boolean hasSeveralValues = removed.hasSeveralValues();
     boolean isMonotonic = isMonotonic(removed.streamValid().toArray());
-    long validCount = removed.streamValid().count();
-    long keptCount = validCount - removed.indices().cardinality();
-    // An axis can start with 0 or -1 for a record that was never completed.
-    double firstRemoved = values[removed.indices().nextSetBit(0)];
-    boolean mayBeCode =
-        isSingleCode || (!removed.hasSeveralValues() && (firstRemoved == 0 || firstRemoved == -1));
-    if ((isAxis && isMonotonic && !mayBeCode)
-        || ((isPosition || isMonotonic)
-            && (keptCount > 1 || !isSingleCode)
-            && removed.areCoordinates())) {
-      return unbounded;
-    } else if (!isPosition
-        && removed.hasSeveralValues()
-        && (isAxis || 2L * removed.indices().cardinality() >= validCount)) {
+    boolean isContinuous = removed.areContinuous();
+    boolean isSingleCode =
+        !hasSeveralValues
+            && (values[first] == 0
+                || (!isPosition && values[first] == -1)
+                || isCommonCode(column, first));
+    if (isSingleCode && !(isAxis && isMonotonic && isContinuous)) {
+      return column;
+    }
+    boolean isStale;
+    boolean isAmbiguous;
+    if (isPosition && !isAxis) {
+      // Among unordered points, any single value seems to continue its neighbours.
+      isAmbiguous =
+          hasSeveralValues ? !isLongitude && !isContinuous : isContinuous && removed.isScattered();
+      isStale = removed.areCoordinates();
+    } else if (isMonotonic || isPosition) {
+      isStale = isContinuous || isPosition;
+      isAmbiguous = !isStale && (isAxis || hasSeveralValues);
+    } else {
+      isStale = false;
+      isAmbiguous =
+          hasSeveralValues
+              && (isAxis || 2L * removed.indices().cardinality() >= removed.streamValid().count());
+    }
+    if (isAmbiguous) {
       throw createRefusal(variable, column, removed, "can be that of one of several joined files");
     }
-    return column;
+    return isStale
+        ? unbounded.withPacking(
+            unbounded.packing().withMissingValues(missingValues.toArray(Number[]::new)))
+        : column;
   }
 
   /**
@@ -107,7 +139,8 @@ final class StaleRanges {
           && !Double.isNaN(values[index])
           && !codes.contains(values[index])
           && !distinctValues.contains(values[index])) {
-        (isCommonCode(column, index) ? codes : distinctValues).add(values[index]);
+        (isCommonCode(column, index) || values[index] == -1 ? codes : distinctValues)
+            .add(values[index]);
       }
     }
     Outliers removed =
@@ -145,12 +178,19 @@ final class StaleRanges {
         column.packing().withPackedRange(null, null).withUnpackedRange(null, null));
   }
 
-  /** Returns whether the packed element has only nines, or is at the limit of its type. */
   private static boolean isCommonCode(PackedColumn column, int index) {
-    double packed = new NumericArray(column.type(), column.values()).getNumber(index).doubleValue();
-    return NINES.matcher(Float.toString((float) packed)).matches()
-        || Math.abs(packed)
-            >= (column.type().isFloatingPoint() ? 1e19 : IntegerTypes.getMaxValue(column.type()));
+    return isAtTypeLimit(column, index)
+        || COMMON_CODE.matcher(Float.toString((float) getPackedValue(column, index))).matches();
+  }
+
+  /** Returns whether the packed element is one of the last few values of its type. */
+  static boolean isAtTypeLimit(PackedColumn column, int index) {
+    return Math.abs(getPackedValue(column, index))
+        >= (column.type().isFloatingPoint() ? 1e19 : IntegerTypes.getMaxValue(column.type()) - 2);
+  }
+
+  private static double getPackedValue(PackedColumn column, int index) {
+    return new NumericArray(column.type(), column.values()).getNumber(index).doubleValue();
   }
 
   private static boolean isMonotonic(double[] values) {

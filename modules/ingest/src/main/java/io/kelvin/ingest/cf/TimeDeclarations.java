@@ -12,6 +12,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** The calendar and the time zone that attributes other than {@code units} declare for a time. */
 final class TimeDeclarations {
@@ -26,8 +27,7 @@ final class TimeDeclarations {
 
   private static final Pattern UTC =
       Pattern.compile(
-          "(?i)(etc/)?(utc?|gmt|z|zulu|(coordinated )?universal time( coordinated)?|greenwich( mean time)?|n/?a|none)?"
-              + "[\\s(]*(utc|gmt)?\\s*([-+]?[0:.]+\\s*(h|hours?)?)?\\)?");
+          "(?i)((etc/)?(utc?|gmt|z|zulu|coordinated universal|universal|greenwich|n/?a|none)(?!\\p{L})[^1-9]*|[-+\\s0:.]*(h|hours?|\\(?(utc|gmt)\\)?)?)");
 
   private TimeDeclarations() {}
 
@@ -46,7 +46,11 @@ final class TimeDeclarations {
   /** Returns the calendar in lower case, or an empty string. */
   static String getCalendar(Attributes attributes) {
     return attributes
-        .getText(NumericAttribute.findNames(attributes, CALENDAR_NAMES).toArray(String[]::new))
+        .getText(
+            Stream.concat(
+                    Stream.of("calendar"),
+                    NumericAttribute.findNames(attributes, CALENDAR_NAMES).stream())
+                .toArray(String[]::new))
         .toLowerCase(Locale.ROOT);
   }
 
@@ -61,7 +65,11 @@ final class TimeDeclarations {
   /** Throws if an attribute of {@code time} declares a calendar other than a real-world one. */
   static void checkCalendar(SourceVariable time) {
     Attributes attributes = time.attributes();
-    for (String name : NumericAttribute.findNames(attributes, CALENDAR_NAMES)) {
+    // xarray's convert_calendar changes only CF's attribute.
+    for (String name :
+        attributes.contains("calendar")
+            ? List.of("calendar")
+            : NumericAttribute.findNames(attributes, CALENDAR_NAMES)) {
       String calendar = attributes.getText(name).toLowerCase(Locale.ROOT);
       if (!calendar.isEmpty() && !CALENDARS.contains(calendar)) {
         throw Failures.createInvalid(

@@ -2,6 +2,7 @@ package io.kelvin.ingest.geotiff;
 
 import io.kelvin.core.DeclarationKeys;
 import io.kelvin.ingest.source.QuantityAttributes;
+import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -12,10 +13,19 @@ final class BandDeclarations {
   private static final Pattern DATE =
       Pattern.compile("(?<!\\d)(19|20)\\d\\d(?![\\d.]*\\s*(nm|nano|[mgk]?hz|h?pa|m\\b|\\[))");
 
-  /** The words of a date or a scene's id: those that start with a digit or have several. */
-  private static final Pattern NUMBERED_WORD =
-      Pattern.compile(
-          "(?<![\\p{L}\\d])(\\d|(?!b(and)?\\d\\d?a?(?![\\p{L}\\d]))\\p{L}+\\d\\d)[\\p{L}\\d]*");
+  private static final String MONTH =
+      "(?<!\\p{L})(jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|sep(t|tember)?|oct(ober)?|nov(ember)?|dec(ember)?)(?!\\p{L})";
+
+  /** The parts of a description with a date that name a scene. They are removed in this order. */
+  private static final List<Pattern> SCENE_PARTS =
+      Stream.of(
+              "(?<![\\p{L}\\d])\\p{L}?\\d{6,}[\\p{L}\\d]*",
+              "t?\\d\\d?:\\d\\d(:[\\d.]+)?z?",
+              "((?<!\\d)\\d\\d?[-/. _]?)?" + MONTH + "([ _]\\d\\d?(?!\\d))?",
+              "(?<![\\p{L}\\d])(\\d\\d?[-/.]){1,2}(19|20)\\d\\d|(?<!\\d)(19|20)\\d\\d([-/._]\\d{1,3}(?!\\d)){0,2}",
+              "(?<![\\p{L}\\d])(s[1-3][a-d]|l[cet]0\\d|t?\\d\\d[a-z]{3}(?<!hpa)|[nr]\\d{3,4}|rt|t[12])(?![\\p{L}\\d])")
+          .map(Pattern::compile)
+          .toList();
 
   private static final Pattern DEFAULT_DESCRIPTION =
       Pattern.compile("|\\*|(band|layer|lyr)[ _.]?\\d+");
@@ -62,8 +72,12 @@ final class BandDeclarations {
   /** Omits the words that name a scene, which differ between the files of one quantity. */
   private static String normalizeDescription(String text) {
     String description = QuantityAttributes.normalizeText(text);
-    return DATE.matcher(description).find()
-        ? NUMBERED_WORD.matcher(description).replaceAll("").replaceAll("[^\\p{L}\\d]+", " ").strip()
-        : description;
+    if (!DATE.matcher(description).find()) {
+      return description;
+    }
+    for (Pattern part : SCENE_PARTS) {
+      description = part.matcher(description).replaceAll(" ");
+    }
+    return description.replaceAll("[^\\p{L}\\d]+", " ").strip();
   }
 }

@@ -13,12 +13,14 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * Removes the cells that the north fold of a tripolar grid repeats. The last rows of such a grid
- * mirror the rows before them, and the row on the fold can mirror itself.
+ * mirror the rows before them, and the row on the fold can mirror itself. The last columns of an
+ * ocean grid can also repeat its first, as a cyclic halo.
  */
 public final class TripolarFold {
   /** The fold is among these last rows, for every pivot and staggering of NEMO's grids. */
@@ -53,20 +55,41 @@ public final class TripolarFold {
     Arrays.setAll(lons, depth -> decodeRow(tile.lon(), 0, depth));
   }
 
+  /** Removes repeated meridians, or else the cyclic halo of an ocean grid; and then its fold. */
+  public static TileData removeRepetitions(TileData tile, Consumer<String> warnings) {
+    List<String> meridianWarnings = new ArrayList<>();
+    TileData reduced = RepeatedMeridians.removeColumns(tile, meridianWarnings::add);
+    meridianWarnings.forEach(warnings);
+    return removeCells(
+        reduced, meridianWarnings.isEmpty() && reduced.shape().equals(tile.shape()), warnings);
+  }
+
   /**
    * Returns {@code tile} without a position in the cells that have the positions, times and values
    * of their mirror images. A value may change its sign, as a vector's components do.
    */
-  public static TileData removeCells(TileData tile, Consumer<String> warnings) {
+  static TileData removeCells(TileData tile, boolean mayHaveHalo, Consumer<String> warnings) {
     Shape shape = tile.shape();
     if (shape.getReadingCount() == 0 || !variesByCell(tile.lat()) || !variesByCell(tile.lon())) {
       return tile;
     }
     BitSet elements = new BitSet();
+    List<TripolarFold> edges = listEdges(tile);
+    for (int index = 0; mayHaveHalo && index < edges.size(); index += 2) {
+      TripolarFold last = edges.get(index);
+      int haloWidth = last.findHalo(edges.get(index + 1), elements, warnings);
+      if (haloWidth > 0) {
+        TileData view = last.tile;
+        Shape inner =
+            new Shape(
+                view.shape().layerCount(), view.shape().rowCount() - haloWidth, last.columnCount);
+        edges =
+            listEdges(new TileData(inner, view.lat(), view.lon(), view.time(), view.variables()));
+        break;
+      }
+    }
     // A grid has one fold. Its short side can seem to be another, which has the same cells.
-    Stream.of(tile, RepeatedMeridians.transposeTile(tile))
-        .filter(view -> view.shape().columnCount() >= MIN_COLUMN_COUNT)
-        .flatMap(view -> Stream.of(new TripolarFold(view, false), new TripolarFold(view, true)))
+    edges.stream()
         .flatMap(TripolarFold::streamMirrors)
         .max(Comparator.comparingInt(Mirror::matchCount))
         .ifPresent(mirror -> mirror.edge.findRepetitions(mirror, elements, warnings));
@@ -86,6 +109,42 @@ public final class TripolarFold {
         UnwrittenElements.markMissing(copy, elements),
         tile.time(),
         tile.variables());
+  }
+
+  /** Returns the last and the first edge along each axis. */
+  private static List<TripolarFold> listEdges(TileData tile) {
+    return Stream.of(tile, RepeatedMeridians.transposeTile(tile))
+        .filter(view -> view.shape().columnCount() >= MIN_COLUMN_COUNT)
+        .flatMap(view -> Stream.of(new TripolarFold(view, false), new TripolarFold(view, true)))
+        .toList();
+  }
+
+  /**
+   * Adds the cells of this edge that repeat the {@code first} rows, and returns their row count.
+   */
+  private int findHalo(TripolarFold first, BitSet elements, Consumer<String> warnings) {
+    for (int width = 1;
+        width <= lats.length && width + MIN_COLUMN_COUNT <= tile.shape().rowCount();
+        width++) {
+      int originalDepth = width - 1;
+      long matchCount =
+          IntStream.range(1, columnCount)
+              .filter(
+                  column ->
+                      haveSamePosition(0, column, first, originalDepth, column)
+                          && !haveSamePosition(0, column, this, 1, column)
+                          && !haveSamePosition(0, column, this, 0, column - 1))
+              .count();
+      if (matchCount > Math.max(2, columnCount / 4)) {
+        Set<String> differingNames = new TreeSet<>();
+        for (int depth = 0; depth < width; depth++) {
+          addCells(depth, first, originalDepth - depth, column -> column, elements, differingNames);
+        }
+        reportDifferences("cyclic halo", differingNames, warnings);
+        return width;
+      }
+    }
+    return 0;
   }
 
   private static boolean variesByCell(PackedColumn column) {
@@ -110,39 +169,57 @@ public final class TripolarFold {
   private void findRepetitions(Mirror mirror, BitSet elements, Consumer<String> warnings) {
     Set<String> differingNames = new TreeSet<>();
     for (int depth = 0; 2 * depth <= mirror.span; depth++) {
-      addCells(depth, mirror.span - depth, mirror.pivot, elements, differingNames);
+      addCells(
+          depth,
+          this,
+          mirror.span - depth,
+          column -> Math.floorMod(mirror.pivot - column, columnCount),
+          elements,
+          differingNames);
     }
+    reportDifferences("fold", differingNames, warnings);
+  }
+
+  private static void reportDifferences(
+      String part, Set<String> differingNames, Consumer<String> warnings) {
     if (!differingNames.isEmpty()) {
       warnings.accept(
-          "the grid's fold repeats positions, but some differ in %s, so both of their readings count"
-              .formatted(Failures.formatList(differingNames)));
+          "the grid's %s repeats positions, but some differ in %s, so both of their readings count"
+              .formatted(part, Failures.formatList(differingNames)));
     }
   }
 
   private int countMatches(int depth, int pivot) {
     int matchCount = 0;
     for (int column = 1; column < columnCount; column++) {
-      if (haveSamePosition(0, column, depth, Math.floorMod(pivot - column, columnCount))
-          && !haveSamePosition(0, column, 0, column - 1)) {
+      if (haveSamePosition(0, column, this, depth, Math.floorMod(pivot - column, columnCount))
+          && !haveSamePosition(0, column, this, 0, column - 1)) {
         matchCount++;
       }
     }
     return matchCount;
   }
 
-  private boolean haveSamePosition(int depth, int column, int otherDepth, int otherColumn) {
-    return Math.abs(lats[depth][column] - lats[otherDepth][otherColumn]) <= TOLERANCE_DEGREES
-        && Math.abs(Math.IEEEremainder(lons[depth][column] - lons[otherDepth][otherColumn], 360))
+  private boolean haveSamePosition(
+      int depth, int column, TripolarFold other, int otherDepth, int otherColumn) {
+    return Math.abs(lats[depth][column] - other.lats[otherDepth][otherColumn]) <= TOLERANCE_DEGREES
+        && Math.abs(
+                Math.IEEEremainder(lons[depth][column] - other.lons[otherDepth][otherColumn], 360))
             <= TOLERANCE_DEGREES;
   }
 
   private void addCells(
-      int depth, int originalDepth, int pivot, BitSet elements, Set<String> differingNames) {
+      int depth,
+      TripolarFold origin,
+      int originalDepth,
+      IntUnaryOperator originalColumns,
+      BitSet elements,
+      Set<String> differingNames) {
     BitSet columns = new BitSet();
     for (int column = 0; column < columnCount; column++) {
-      int original = Math.floorMod(pivot - column, columnCount);
-      if ((depth != originalDepth || original < column)
-          && haveSamePosition(depth, column, originalDepth, original)) {
+      int original = originalColumns.applyAsInt(column);
+      if ((origin.getRow(originalDepth) != getRow(depth) || original < column)
+          && haveSamePosition(depth, column, origin, originalDepth, original)) {
         columns.set(column);
       }
     }
@@ -156,11 +233,11 @@ public final class TripolarFold {
     for (PackedColumn variable : compared) {
       for (int layer = 0; layer < tile.shape().layerCount(); layer++) {
         double[] values = decodeRow(variable, layer, depth);
-        double[] originals = decodeRow(variable, layer, originalDepth);
+        double[] originals = origin.decodeRow(variable, layer, originalDepth);
         for (int column = columns.nextSetBit(0);
             column >= 0;
             column = columns.nextSetBit(column + 1)) {
-          double original = originals[Math.floorMod(pivot - column, columnCount)];
+          double original = originals[originalColumns.applyAsInt(column)];
           if (!Double.isNaN(values[column]) && Math.abs(values[column]) != Math.abs(original)) {
             columns.clear(column);
             differingNames.add(variable.name());

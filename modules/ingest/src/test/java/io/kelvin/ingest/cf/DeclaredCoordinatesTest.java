@@ -146,7 +146,15 @@ class DeclaredCoordinatesTest {
     assertEquals(
         "2020-01-10T14:00:00Z",
         readTime(file.set("units", "days since 2020-01-01 00:00:00 +10:00")));
-    for (String zone : List.of("UTC", "GMT+0", "+00:00", "Etc/UTC", "0")) {
+    for (String zone :
+        List.of(
+            "UTC",
+            "GMT+0",
+            "+00:00",
+            "Etc/UTC",
+            "UTC/GMT",
+            "UTC (Coordinated Universal Time)",
+            "0")) {
       assertEquals(
           "2020-01-11T00:00:00Z", readTime(addTime(new MemoryFile()).set("time_zone", zone)));
     }

@@ -174,6 +174,41 @@ class ValidReadingsTest {
   }
 
   @Test
+  void keepsCodesOutsideCorrectRangeMissing() {
+    MemoryFile scattered =
+        MemoryFile.createWithStartTime()
+            .add("/lat", "n=5", 35, 0, 70, 40, 65)
+            .set("valid_range", FLOAT64, 30, 75)
+            .add("/lon", "n=5", INT16, -17_000, -32_768, 100, -32_766, 9000)
+            .set("scale_factor", FLOAT64, 0.01)
+            .set("valid_range", INT16, -18_000, 18_000);
+    assertArrayEquals(new double[] {35, NaN, 70, 40, 65}, decode(scattered.read(), "lat"));
+    assertLongitudes(scattered, -170, NaN, 1, NaN, 90);
+    assertArrayEquals(
+        new double[] {NaN, NaN, 5, 6},
+        readHours(createSeries(-9999, -999, 5, 6).set("valid_min", FLOAT64, 0)));
+    assertRefused(
+        createSeries(0, 1, 2, 500, 501).set("valid_min", FLOAT64, 100)::read, "removes 3 of 5");
+    TileData night =
+        MemoryFile.createPoints(2)
+            .add("/red", "n=2", FLOAT32, -999.7, -999.3)
+            .set("valid_range", FLOAT32, 0, 1.6)
+            .read();
+    assertArrayEquals(new double[] {NaN, NaN}, decode(night, "red"));
+  }
+
+  @Test
+  void readsTextRangeInUnpackedValues() {
+    TileData tile =
+        MemoryFile.createPoints(3)
+            .add("/ice", "n=3", INT16, 0, 5000, 10_001)
+            .set("scale_factor", FLOAT64, 1e-4)
+            .set("valid_range", "0 - 1")
+            .read();
+    assertArrayEquals(new double[] {0, 0.5, NaN}, decode(tile, "ice"));
+  }
+
+  @Test
   void refusesRangeFromBeforeConversion() {
     MemoryFile unpacked =
         MemoryFile.createPoints(2)

@@ -55,7 +55,7 @@ class TripolarFoldTest {
   }
 
   private int[] listKept(TileData tile, int[] originals) {
-    double[] lons = TripolarFold.removeCells(tile, warnings::add).lon().decodeValues();
+    double[] lons = TripolarFold.removeCells(tile, true, warnings::add).lon().decodeValues();
     return IntStream.range(0, lons.length)
         .filter(cell -> !Double.isNaN(lons[cell]))
         .map(cell -> originals[cell])
@@ -86,6 +86,25 @@ class TripolarFoldTest {
       }
     }
     assertEquals(List.of(), warnings);
+  }
+
+  @Test
+  void keepsEachCellOnceBesideCyclicHalo() {
+    int period = COLUMN_COUNT - 2;
+    int[] originals =
+        IntStream.range(0, ROW_COUNT * COLUMN_COUNT)
+            .map(
+                cell -> {
+                  int row = cell / COLUMN_COUNT;
+                  int column = cell % COLUMN_COUNT % period;
+                  return row < ROW_COUNT - 1
+                      ? row * COLUMN_COUNT + column
+                      : (row - 1) * COLUMN_COUNT + Math.floorMod(1 - column, period);
+                })
+            .toArray();
+    assertArrayEquals(
+        Arrays.stream(originals).distinct().sorted().toArray(),
+        listKept(createTile(originals, Arrays.stream(originals).asDoubleStream()), originals));
   }
 
   @Test
