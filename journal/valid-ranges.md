@@ -14,4 +14,7 @@ Ranges and the limits of positions removed valid readings ([K800](bugs/bug-K800-
 | A stale range on a measurement | Ignore it | The codes that the packed range excluded were unpacked too, and would count |
 | | Refuse | Chosen |
 
-The tiles of the 85 sample files and fixtures have the same bytes as with 0.6.0, with and without footprints, and the same files are refused.
+The first version trusted continuity among unordered points, and any two different values; a tester turned codes into positions with both ([K813](bugs/bug-K813-codes-beyond-range.md)).
+
+These rules change no tile and no refusal among the 85 sample files and fixtures. They decode the coordinates up to twice more: in three alternating runs on a busy machine, `TileReader.read`
+took 6.1 to 7.8 ms instead of 4.9 to 5.8 for an ASCAT orbit, 18.0 to 21.0 instead of 14.9 to 17.8 for a MODIS subset, and 13.6 to 14.9 instead of 10.7 to 13.2 for an AMSR2 subset.

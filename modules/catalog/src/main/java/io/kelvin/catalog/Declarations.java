@@ -66,11 +66,11 @@ record Declarations(Map<Property, VariableDeclaration> byProperty) {
             ? label.substring("[units ".length(), label.length() - 1)
             : Sources.parseDetail(variable.getSource()).get(DeclarationKeys.UNITS);
     if (units != null) {
-      return Stream.of(
-          declaration
-              .setKey(DeclarationKeys.UNITS)
-              .setValue(units.equals("1") ? "" : DeclarationKeys.UNKNOWN)
-              .build());
+      // A dimensionless item does not show which units the tile's source stated.
+      return units.equals("1")
+          ? Stream.empty()
+          : Stream.of(
+              declaration.setKey(DeclarationKeys.UNITS).setValue(DeclarationKeys.UNKNOWN).build());
     }
     declaration.setKey(DeclarationKeys.DIMENSIONS);
     Matcher suffix = INDEX_SUFFIX.matcher(name);

@@ -72,6 +72,8 @@ class DeclarationsTest {
   @Test
   void derivesDeclarationsOfEarlierReleases() {
     commitSource("a", "band_1", "band_1[units 1 K]");
+    commitSource("ratio", "band_2", "band_2[units 1]");
+    catalog.commitTile(createCommit("stated", "band_2", DeclarationKeys.UNITS, "reflectance"));
     commitSource("b", "t", "t");
     commitSource("c", "q_0", "q[50000 Pa]");
     assertConflict(createCommit("d", "band_1", DeclarationKeys.UNITS, ""));

@@ -60,7 +60,8 @@ final class MissingValues {
 
   /**
    * Returns the {@code flag_values} that are codes among the values of a quantity, as 251 for land
-   * is in a sea-ice fraction: those outside 0 to 100, if the variable is scaled or a percentage.
+   * is in a sea-ice fraction: those outside 0 to 100, if the variable is scaled or a percentage and
+   * has no flag in between.
    */
   static List<Number> findFlagCodes(
       Attributes attributes, PackedType storedType, PackedType type, @Nullable Scaling scaling) {
@@ -70,11 +71,14 @@ final class MissingValues {
     }
     boolean isScaled = scaling != null && scaling.factor() != 1;
     boolean isPercentage = attributes.getText("units").matches("(?i)%|percent(age)?");
-    return toPackedValues(flags, storedType, type, null).stream()
-        .filter(
-            flag ->
-                (isScaled || isPercentage) && (flag.doubleValue() < 0 || flag.doubleValue() > 100))
-        .toList();
+    List<Number> values = toPackedValues(flags, storedType, type, null);
+    boolean hasClasses =
+        values.stream().anyMatch(flag -> flag.doubleValue() > 0 && flag.doubleValue() < 100);
+    return (isScaled || isPercentage) && !hasClasses
+        ? values.stream()
+            .filter(flag -> flag.doubleValue() < 0 || flag.doubleValue() > 100)
+            .toList()
+        : List.of();
   }
 
   /** Returns the values of {@code type} that a writer can store for {@code missingValue}. */

@@ -34,11 +34,13 @@ final class NominalAxes {
     Binding binding = grid.bind(coordinate);
     int gridAxis = axis.equals(grid.geolocation().lat()) ? 0 : 1;
     long stride = binding.computeStrides()[gridAxis];
+    // An empty cell can have the position 0.
     return stride > 0
         && IntStream.range(0, values.length)
             .anyMatch(
                 index ->
-                    Math.abs(values[index]) <= PositionLimits.MAX_LONGITUDE
+                    values[index] != 0
+                        && Math.abs(values[index]) <= PositionLimits.MAX_LONGITUDE
                         && getDistance(
                                 centers[(int) (index / stride % centers.length)], values[index])
                             > maxDistance);

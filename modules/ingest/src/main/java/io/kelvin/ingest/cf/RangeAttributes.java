@@ -43,7 +43,7 @@ final class RangeAttributes {
         // Only CF and its relatives state packed values by an integer type.
         boolean hasOpenUnits =
             NumericAttribute.find(attributes, attribute.name()) == null
-                || (!attribute.name().matches("valid_.*|.*_DN"));
+                || !attribute.name().matches("valid_.*|.*_DN");
         (isMinimum ? minimums : maximums)
             .add(
                 hasOpenUnits && !attribute.type().isFloatingPoint()

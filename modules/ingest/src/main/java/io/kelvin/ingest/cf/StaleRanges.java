@@ -126,7 +126,7 @@ final class StaleRanges {
         variable.type().isFloatingPoint() && column.packing().scale() == 1
             ? new RangeAttributes(variable.attributes()).findIntegerType().orElse(null)
             : null;
-    if ((integerType == null && column.hasValue(value -> !Double.isNaN(value)))
+    if ((integerType == null && column.hasValue(value -> Math.abs(value) > 0))
         || !column.hasValueOutsideRange()) {
       return;
     }
@@ -163,7 +163,10 @@ final class StaleRanges {
             removed,
             "has an integer type, like one that was left after the floating-point values were unpacked");
       }
-    } else if (keptCount == 0 && areMeasured && distinctValues.size() > 1) {
+    } else if (areMeasured
+        && distinctValues.size() > 1
+        && removed.indices().cardinality() > keptCount
+        && Arrays.stream(kept).noneMatch(value -> Math.abs(value) > 0)) {
       throw createRefusal(variable, column, removed, "can be left from before a conversion");
     }
   }

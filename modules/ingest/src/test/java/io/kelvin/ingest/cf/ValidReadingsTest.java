@@ -275,6 +275,27 @@ class ValidReadingsTest {
   }
 
   @Test
+  void keepsPackedClasses() {
+    TileData tile =
+        MemoryFile.createPoints(2)
+            .add("/cover", "n=2", INT16, 110, 200)
+            .set("scale_factor", FLOAT64, 0.1)
+            .set("flag_values", UINT8, 11, 20, 110, 200)
+            .read();
+    assertArrayEquals(new double[] {11, 20}, decode(tile, "cover"), 1e-9);
+  }
+
+  @Test
+  void refusesRangeThatKeepsOnlyZeros() {
+    assertRefused(
+        MemoryFile.createPoints(3)
+                .add("/ice", "n=3", 0, 12.5, 80.5)
+                .set("valid_range", FLOAT64, 0, 1)
+            ::read,
+        "removes 2 of 3");
+  }
+
+  @Test
   void refusesFileWhoseMeasurementsAreAllSkipped() {
     MemoryFile file = MemoryFile.createPoints(2).add("/spectrum", "n=2 channel=300");
     assertRefused(file::read, "every measurement would be skipped", "/spectrum");
