@@ -269,7 +269,8 @@ class Checker:
         start_times = [commit.write["start"] for commit in commits if commit.version > version]
         is_earlier_level = self._events["setup"][0].get("max_feature_level") in range(_LAYOUT_ONLY_VERSIONS_LEVEL)
         if is_earlier_level and self._events["compaction"] and all(commit.version != version + 1 for commit in commits):
-            # Below that level a swap expires snapshots. One can have taken the next version, at any time after the earlier writes.
+            # Below that level a swap expires snapshots.
+            # One can have taken the next version, at any time after the earlier writes.
             start_times.append(
                 max((commit.write["start"] for commit in commits if commit.version <= version), default=0)
             )
