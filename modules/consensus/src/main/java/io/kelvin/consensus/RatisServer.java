@@ -41,6 +41,7 @@ final class RatisServer implements AutoCloseable {
 
   private final RaftServer server;
   private final RaftServer.Division division;
+  private final TermMonitor termMonitor;
   private final ClientId clientId = ClientId.randomId();
   private final AtomicLong lastCallId = new AtomicLong();
 
@@ -71,6 +72,7 @@ final class RatisServer implements AutoCloseable {
     try {
       server.start();
       division = server.getDivision(RatisSettings.GROUP_ID);
+      termMonitor = new TermMonitor(division.getRaftStorage().getStorageDir().getRoot().toPath());
     } catch (IOException | RuntimeException e) {
       server.close();
       throw e;
@@ -111,25 +113,11 @@ final class RatisServer implements AutoCloseable {
     return snapshot == null ? TermIndex.INITIAL_VALUE : snapshot.getTermIndex();
   }
 
-  /**
-   * Fails if the member's term is not the stored one. Ratis goes on after a failed write of it, as
-   * a candidate that never stands again or as a follower of a term that a restart forgets. Blocks
-   * while a write runs, since Ratis changes and stores the term under the division's monitor.
-   */
+  /** Fails if a write of the member's term has failed. One thread may call it at a time. */
   void checkTermStored() throws IOException {
-    if (isTermStored()) {
-      return;
-    }
-    synchronized (division) {
-      if (!isTermStored()) {
-        throw new IOException("the term " + getInfo().getCurrentTerm() + " is not in raft-meta");
-      }
-    }
-  }
-
-  private boolean isTermStored() throws IOException {
-    return getInfo().getCurrentTerm()
-        <= division.getRaftStorage().getMetadataFile().getMetadata().getTerm();
+    termMonitor.checkTerms(
+        getInfo().getCurrentTerm(),
+        division.getRaftStorage().getMetadataFile().getMetadata().getTerm());
   }
 
   /** Returns the index of the last entry that this member has fsynced. */

@@ -91,7 +91,7 @@ final class DeletionRoutes {
         catalog.selectDeletionBatch(
             dataset, deletion.filter(), deletion.afterVersion(), deletion.baseVersion());
     CompletableFuture<DeletedTiles> outcome =
-        deletion.isDryRun() || batch.versions().isEmpty()
+        deletion.isDryRun()
             ? CompletableFuture.completedFuture(batch.liveTiles())
             : deleteTiles(call, dataset, batch, deletion.baseVersion());
     return outcome.thenApply(
@@ -111,6 +111,10 @@ final class DeletionRoutes {
 
   private static CompletableFuture<DeletedTiles> deleteTiles(
       ApiCall call, String dataset, DeletionBatch batch, long baseVersion) {
+    if (batch.versions().isEmpty()) {
+      // An earlier deletion of these tiles may have failed for want of that record.
+      return call.leader().recordVersion(List.of()).thenApply(_ -> batch.liveTiles());
+    }
     DeleteTiles.Builder command =
         DeleteTiles.newBuilder()
             .setDataset(dataset)
