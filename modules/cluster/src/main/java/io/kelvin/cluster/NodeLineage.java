@@ -68,6 +68,11 @@ public final class NodeLineage {
     return this;
   }
 
+  /** Returns the catalog generation that the node has joined, or 0. */
+  public long getGenerationId() {
+    return lineage.getGenerationId();
+  }
+
   /** Returns the lineage of {@code dataDirectory}, or an empty one if it has no intact file. */
   static Lineage readLineageOrEmpty(Path dataDirectory) {
     try {

@@ -19,6 +19,7 @@ import io.kelvin.executor.session.ExecutorContext;
 import io.kelvin.protocol.DriverMethods;
 import io.kelvin.protocol.MemoryBudget;
 import io.kelvin.storage.BlobService;
+import io.kelvin.storage.DiskMonitor;
 import io.kelvin.transport.EventLoop;
 import io.kelvin.transport.http.HttpResponse;
 import io.kelvin.transport.http.HttpRouter;
@@ -83,12 +84,8 @@ public final class ComputeNode {
     HeartbeatSender heartbeats =
         new HeartbeatSender(
             runtime.getLeader(),
-            new NodeLineage(config.dataDirectory(), List::of)
-                .setChangeListener(
-                    () -> {
-                      drivers.forgetEpochs();
-                      executor.clearCaches();
-                    }),
+            followLineage(
+                new NodeLineage(config.dataDirectory(), List::of), loop, executor, drivers),
             loop,
             () ->
                 blobs
@@ -105,8 +102,28 @@ public final class ComputeNode {
               storageProbe.probeIfDue(response.getStorageProbeAddressesList());
               bandwidthProbe.probeIfDue(response.getStorageProbeAddressesList());
             });
-    router.add("GET", "/health", _ -> CompletableFuture.completedFuture(checkHealth(heartbeats)));
+    router.add(
+        "GET", "/health", _ -> CompletableFuture.completedFuture(checkHealth(heartbeats, blobs)));
+    DiskMonitor.createForComputeNode(blobs, runtime.createThreadPool("disk-probe", 1)).start();
     runtime.startHeartbeats(heartbeats);
+  }
+
+  /**
+   * Keeps {@code executor} and {@code drivers} in the generation of {@code lineage}; returns it.
+   */
+  public static NodeLineage followLineage(
+      NodeLineage lineage, EventLoop loop, QueryExecutor executor, DriverService drivers) {
+    Runnable joinGeneration =
+        () -> {
+          drivers.joinGeneration(lineage.getGenerationId());
+          executor.joinGeneration(lineage.getGenerationId());
+        };
+    loop.execute(joinGeneration);
+    return lineage.setChangeListener(
+        () -> {
+          joinGeneration.run();
+          executor.clearCaches();
+        });
   }
 
   private static QueryExecutor startExecutor(
@@ -165,7 +182,11 @@ public final class ComputeNode {
         .createRouter();
   }
 
-  private static HttpResponse checkHealth(HeartbeatSender heartbeats) {
+  /** A client moves an overdue upload to another node once this check fails. */
+  private static HttpResponse checkHealth(HeartbeatSender heartbeats, BlobService blobs) {
+    if (blobs.areWritesHung()) {
+      throw new KelvinException(ErrorCode.UNAVAILABLE, "the node's disk completes no write");
+    }
     if (!heartbeats.isLive()) {
       throw new KelvinException(ErrorCode.UNAVAILABLE, "no leader counts this node as live");
     }

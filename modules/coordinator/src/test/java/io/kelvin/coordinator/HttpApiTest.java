@@ -510,6 +510,15 @@ class HttpApiTest {
   }
 
   @Test
+  void nodeWithAStalledDiskIsTheLastResortForUploads() {
+    compute.isDiskSlow = true;
+    cluster.loop.runFor(1_000);
+    Map<String, Object> session = getJson(200, "POST", "/v1/datasets/swath/uploads", "");
+    assertUrlNodes(session, "urls", cluster.computeNodes.getFirst());
+    assertUrlNodes(session, "fallback_urls", compute);
+  }
+
+  @Test
   void nodeWithASlowLinkIsTheLastResortForDownloads() {
     FakeNode healthy = cluster.computeNodes.getFirst();
     compute.isStorageLinkSlow = true;

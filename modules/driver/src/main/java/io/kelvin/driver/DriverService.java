@@ -30,6 +30,8 @@ public final class DriverService {
   /** Keeps a delayed request from starting an epoch a second time. */
   private final LinkedHashMap<Long, Integer> greatestEpochs = new LinkedHashMap<>();
 
+  private long generationId;
+
   /** Registers the {@link DriverMethods} with the context's transport. */
   public DriverService(DriverContext context) {
     this.context = context;
@@ -50,8 +52,9 @@ public final class DriverService {
     return drivers.size();
   }
 
-  /** Stops every driver. After a restore of the catalog, a later driver can have a lower epoch. */
-  public void forgetEpochs() {
+  /** Stops every driver and forgets its epoch, since a restored catalog can assign a lower one. */
+  public void joinGeneration(long generationId) {
+    this.generationId = generationId;
     List.copyOf(drivers.values()).forEach(QueryDriver::stop);
     greatestEpochs.clear();
   }
@@ -67,7 +70,12 @@ public final class DriverService {
     if (request.getEpoch() > greatestEpoch) {
       fenceEpoch(queryId, request.getEpoch());
       QueryDriver driver =
-          new QueryDriver(context, resources, request, stopped -> drivers.remove(queryId, stopped));
+          new QueryDriver(
+              context,
+              resources,
+              generationId,
+              request,
+              stopped -> drivers.remove(queryId, stopped));
       drivers.put(queryId, driver);
       driver.start();
     }

@@ -133,6 +133,7 @@ final class ExecutorChannel {
     CloseQueryRequest request =
         CloseQueryRequest.newBuilder()
             .setQueryId(scope.spec.getQueryId())
+            .setGenerationId(scope.generationId)
             .setSessionId(sessionId)
             .build();
     scope

@@ -70,14 +70,19 @@ final class QueryDriver implements Execution.Listener {
   QueryDriver(
       DriverContext context,
       PlanningResources resources,
+      long generationId,
       StartDriverRequest request,
       Consumer<QueryDriver> onStop) {
     this.context = context;
     members = resources.members();
     this.request = request;
     this.onStop = onStop;
-    reporting = new QueryScope(context, request.getSpec(), request.getEpoch(), error -> stop());
-    running = new QueryScope(context, request.getSpec(), request.getEpoch(), this::finishQuery);
+    reporting =
+        new QueryScope(
+            context, request.getSpec(), generationId, request.getEpoch(), error -> stop());
+    running =
+        new QueryScope(
+            context, request.getSpec(), generationId, request.getEpoch(), this::finishQuery);
     stats = new QueryStats(context.loop(), request.getEpoch());
     planning =
         new QueryPlanning(

@@ -19,13 +19,22 @@ final class QueryScope {
   final QuerySpec spec;
   final int epoch;
 
+  /** The catalog generation within which {@link #epoch} is ordered. */
+  final long generationId;
+
   private final Consumer<KelvinException> onError;
   private long idCount;
   private boolean isClosed;
 
-  QueryScope(DriverContext context, QuerySpec spec, int epoch, Consumer<KelvinException> onError) {
+  QueryScope(
+      DriverContext context,
+      QuerySpec spec,
+      long generationId,
+      int epoch,
+      Consumer<KelvinException> onError) {
     this.context = context;
     this.spec = spec;
+    this.generationId = generationId;
     this.epoch = epoch;
     this.onError = onError;
   }

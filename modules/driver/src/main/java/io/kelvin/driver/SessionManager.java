@@ -133,6 +133,7 @@ final class SessionManager {
     openRequest =
         OpenQueryRequest.newBuilder()
             .setSpec(scope.spec)
+            .setGenerationId(scope.generationId)
             .setShape(planner.getDecomposition().shape().toBuilder().clearRegions())
             .setReadingsPerCore(planner.getReadingsPerCore())
             .setCostPerReading(planner.getModel().costPerReading())

@@ -165,4 +165,23 @@ class DriverServiceTest {
         cluster.syncCount < sliceCount * nodeCount / 5,
         cluster.syncCount + " calls for " + sliceCount + " slices");
   }
+
+  @Test
+  void lowerEpochStartsInAnotherGeneration() {
+    StubCluster cluster = new StubCluster(2, 10);
+    QuerySpec spec = createSpec(1, "ada", 1, "");
+    var _ =
+        cluster.callDriverNode(
+            DriverMethods.START_DRIVER,
+            StartDriverRequest.newBuilder().setSpec(spec).setEpoch(1_000).build());
+    cluster.loop.runUntil(() -> cluster.drivers.getDriverCount() == 1, 1_000);
+
+    cluster.drivers.joinGeneration(7);
+    assertEquals(0, cluster.drivers.getDriverCount());
+    cluster.startDriver(spec);
+    cluster.loop.runUntil(() -> cluster.endsByQuery.containsKey(1L), 5_000);
+    assertEquals(1, cluster.endsByQuery.get(1L).getEpoch());
+    assertEquals("", cluster.endsByQuery.get(1L).getErrorMessage());
+    assertEquals(7, cluster.openedGenerationId);
+  }
 }

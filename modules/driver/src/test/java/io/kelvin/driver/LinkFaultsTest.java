@@ -85,7 +85,7 @@ class LinkFaultsTest {
   }
 
   private Participant createParticipant(String nodeId) {
-    QueryScope scope = new QueryScope(context, QuerySpec.getDefaultInstance(), 1, error -> {});
+    QueryScope scope = new QueryScope(context, QuerySpec.getDefaultInstance(), 0, 1, error -> {});
     ExecutorChannel channel =
         new ExecutorChannel(scope, nodeId, 1, new ExecutorChannel.Timeouts(1, 1, 1), () -> 0);
     return new Participant(NodeInfo.newBuilder().setNodeId(nodeId).build(), 0, channel, 0);

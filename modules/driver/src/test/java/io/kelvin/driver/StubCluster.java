@@ -162,6 +162,9 @@ final class StubCluster implements Leader {
   /** While this is set, the planner's jobs are added to {@link #heldJobs} instead of being run. */
   boolean holdsJobs;
 
+  DriverService drivers;
+  long openedGenerationId;
+
   final Queue<Runnable> heldJobs = new ArrayDeque<>();
   final Map<String, AttemptReport> finishFailureByNode = new HashMap<>();
   final Map<Long, FinishQueryRequest> endsByQuery = new HashMap<>();
@@ -241,6 +244,7 @@ final class StubCluster implements Leader {
             if (busyNodeIds.contains(node.getNodeId())) {
               throw new KelvinException(ErrorCode.REFUSED, "0 bytes are available");
             }
+            openedGenerationId = request.getGenerationId();
             executors.remove(request.getSpec().getQueryId());
             return completedFuture(
                 OpenQueryResponse.newBuilder().setDenseBytes(request.getDenseBytes()).build());
@@ -254,7 +258,7 @@ final class StubCluster implements Leader {
                   .sync(request));
       transport.register(BlobMethods.COPY_BLOB, loop, request -> copyPack(request, node));
       if (node.equals(nodes.getFirst())) {
-        var _ =
+        drivers =
             new DriverService(
                 new DriverContext(node, loop, transport, this, this::runJob, accumulators, random));
       }

@@ -58,6 +58,7 @@ public final class QueryExecutor {
   /** By query, the latest session that has ended. A delayed request must not open it again. */
   private final LinkedHashMap<Long, Long> endedSessionIds = new LinkedHashMap<>();
 
+  private long generationId;
   private volatile boolean hasServedQuery;
 
   /** Registers the {@link ExecutorMethods} with the context's transport. */
@@ -118,13 +119,23 @@ public final class QueryExecutor {
 
   /**
    * Drops what earlier queries have left. After a restore of the catalog, a blob id can name
-   * another tile, a plan hash another plan, and a later session can have a lower id.
+   * another tile, and a plan hash another plan.
    */
   public void clearCaches() {
-    List.copyOf(channels.keySet()).forEach(this::endQuery);
-    endedSessionIds.clear();
     resources.chunkSource().clear();
     resources.stateStore().clear();
+  }
+
+  /** Ends every session and forgets its id, since a restored catalog can assign a lower epoch. */
+  public void joinGeneration(long generationId) {
+    this.generationId = generationId;
+    List.copyOf(channels.keySet()).forEach(this::endQuery);
+    endedSessionIds.clear();
+  }
+
+  /** A driver of release 0.6.0 states no generation. */
+  private boolean isOtherGeneration(long driverGenerationId) {
+    return driverGenerationId != 0 && driverGenerationId != generationId;
   }
 
   /** Frees everything that the query holds. */
@@ -179,6 +190,12 @@ public final class QueryExecutor {
   }
 
   private CompletableFuture<OpenQueryResponse> openQuery(OpenQueryRequest request) {
+    if (isOtherGeneration(request.getGenerationId())) {
+      throw new KelvinException(
+          ErrorCode.FENCED,
+          "expected catalog generation %016x, got %016x"
+              .formatted(generationId, request.getGenerationId()));
+    }
     long queryId = request.getSpec().getQueryId();
     DriverChannel earlier = channels.get(queryId);
     if (earlier != null && earlier.session.getId() == request.getSessionId()) {
@@ -301,6 +318,9 @@ public final class QueryExecutor {
   }
 
   private CompletableFuture<Empty> closeQuery(CloseQueryRequest request) {
+    if (isOtherGeneration(request.getGenerationId())) {
+      return CompletableFuture.completedFuture(Empty.getDefaultInstance());
+    }
     recordEndedSession(request.getQueryId(), request.getSessionId());
     DriverChannel channel = channels.get(request.getQueryId());
     if (channel != null && channel.session.getId() <= request.getSessionId()) {

@@ -4,6 +4,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.KelvinException;
 import io.kelvin.executor.cache.CacheDisk;
 import io.kelvin.executor.cache.LocalCacheFile;
 import io.kelvin.executor.read.ChunkSource;
@@ -24,6 +26,7 @@ import io.kelvin.protocol.MemoryBudget;
 import io.kelvin.protocol.StatsMessages;
 import io.kelvin.protocol.TaskSets;
 import io.kelvin.protocol.proto.AttemptReport;
+import io.kelvin.protocol.proto.CloseQueryRequest;
 import io.kelvin.protocol.proto.ExecutorCommand;
 import io.kelvin.protocol.proto.NodeInfo;
 import io.kelvin.protocol.proto.OpenQueryRequest;
@@ -239,6 +242,26 @@ class TaskMemoryTest {
 
     // A scan would have allocated its block, which stays charged until the loop frees it.
     assertEquals(0, executor.getReservedBytes());
+  }
+
+  @Test
+  void sessionsOfAnotherGenerationHoldNoMemoryAndFenceNothing() {
+    executor.joinGeneration(1);
+    openQuery(1, 1_000, "", 1 << 20);
+    executor.joinGeneration(2);
+    assertEquals(0, executor.getReservedBytes());
+
+    CloseQueryRequest lateClose =
+        CloseQueryRequest.newBuilder().setQueryId(1).setGenerationId(1).setSessionId(1_000).build();
+    awaitResponse(driver.call("compute", ExecutorMethods.CLOSE_QUERY, lateClose, 1_000));
+    OpenQueryRequest lateOpen =
+        OpenQueryRequest.newBuilder().setGenerationId(1).setSessionId(1_001).build();
+    var refusal = driver.call("compute", ExecutorMethods.OPEN_QUERY, lateOpen, 1_000);
+    clock.runUntil(refusal::isDone, 1_000);
+    assertEquals(ErrorCode.FENCED, KelvinException.from(refusal.exceptionNow()).getCode());
+
+    openQuery(1, 5, "", 1 << 20);
+    assertEquals(1 << 20, executor.getReservedBytes());
   }
 
   /** Serves a tile of one chunk per layer, whose variables only lengthen its index. */

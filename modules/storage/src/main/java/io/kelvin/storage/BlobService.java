@@ -220,6 +220,11 @@ public final class BlobService {
     return receivedBlobCount.get();
   }
 
+  /** Returns whether a {@link DiskMonitor} finds that the disk completes no write. */
+  public boolean areWritesHung() {
+    return areWritesHung;
+  }
+
   void setWritesHung(boolean areWritesHung) {
     this.areWritesHung = areWritesHung;
   }

@@ -188,6 +188,9 @@ public interface BlobStore {
    */
   void probeWritesAndListings();
 
+  /** Writes without an fsync, and so blocks only while a write to a draft would. */
+  void probeBufferedWrites();
+
   /**
    * Returns the progress that was saved last, also by an earlier process. An unknown time, and one
    * in the future, is {@code nowSeconds}.

@@ -3,6 +3,7 @@ package io.kelvin.storage;
 import io.kelvin.cluster.HeartbeatSender;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -29,7 +30,7 @@ public final class DiskMonitor {
   private final BlobService blobs;
   private final BlobContext context;
   private final Executor executor;
-  private final Probe readProbe;
+  private final List<Probe> probes;
   private final Probe writeProbe;
   private long receivedBlobCount;
   private long writeStallMillis;
@@ -39,18 +40,40 @@ public final class DiskMonitor {
     this.blobs = blobs;
     this.executor = executor;
     context = blobs.getContext();
-    readProbe =
-        new Probe(
-            "read probe",
-            "heartbeats are suspended",
-            context.store()::probeReads,
-            heartbeats::setSuspended);
     writeProbe =
         new Probe(
             "probe of writes, listings and tile reads",
             "this node's tiles do not count as replicas",
             context.store()::probeWritesAndListings,
             blobs::setDiskFault);
+    Probe readProbe =
+        new Probe(
+            "read probe",
+            "heartbeats are suspended",
+            context.store()::probeReads,
+            heartbeats::setSuspended);
+    probes = List.of(readProbe, writeProbe);
+  }
+
+  private DiskMonitor(BlobService blobs, Executor executor) {
+    this.blobs = blobs;
+    this.executor = executor;
+    context = blobs.getContext();
+    writeProbe =
+        new Probe(
+            "write probe",
+            "uploads through this node fail",
+            context.store()::probeBufferedWrites,
+            _ -> {});
+    probes = List.of(writeProbe);
+  }
+
+  /**
+   * Creates a monitor that only detects slow and hung writes, on one thread of its own. A compute
+   * node needs no fsync, and an operation that fails there is repeated on another node.
+   */
+  public static DiskMonitor createForComputeNode(BlobService blobs, Executor executor) {
+    return new DiskMonitor(blobs, executor);
   }
 
   public void start() {
@@ -59,8 +82,7 @@ public final class DiskMonitor {
 
   private void checkProbes() {
     context.loop().schedule(INTERVAL_MILLIS, this::checkProbes);
-    readProbe.checkOutcome();
-    writeProbe.checkOutcome();
+    probes.forEach(Probe::checkOutcome);
     blobs.setDiskSlow(writeProbe.attemptAgeMillis > 0);
     long blobCount = blobs.getReceivedBlobCount();
     boolean isStalled = writeProbe.attemptAgeMillis > 0 && blobCount == receivedBlobCount;

@@ -395,12 +395,21 @@ public final class FileBlobStore implements BlobStore, AutoCloseable {
         shard.probeListing();
       }
       probeFileCreation();
-      maintenanceFiles.probeWrites();
+      maintenanceFiles.probeWrites(/* isDurable= */ true);
     } catch (IOException failure) {
       throw convert("list tiles, create a draft or write the probe file", failure);
     }
     probeLastTileRange();
     runningReads.awaitProgress();
+  }
+
+  @Override
+  public void probeBufferedWrites() {
+    try {
+      maintenanceFiles.probeWrites(/* isDurable= */ false);
+    } catch (IOException failure) {
+      throw convert("write the probe file", failure);
+    }
   }
 
   @Override

@@ -31,10 +31,12 @@ record MaintenanceFiles(Path directory) {
                   .formatted(TIME_DIGIT_COUNT, 1 + Shard.COUNT));
 
   /** Writes through to the device, because the page cache would answer a read alone. */
-  void probeWrites() throws IOException {
+  void probeWrites(boolean isDurable) throws IOException {
     try (FileChannel channel = FileChannel.open(directory.resolve(PROBE_NAME), CREATE, WRITE)) {
       channel.write(ByteBuffer.allocate(1));
-      channel.force(false);
+      if (isDurable) {
+        channel.force(false);
+      }
     }
   }
 

@@ -387,6 +387,11 @@ public final class MemoryBlobStore implements BlobStore {
   }
 
   @Override
+  public void probeBufferedWrites() {
+    probeWritesAndListings();
+  }
+
+  @Override
   public ScrubProgress loadScrubProgress(long nowSeconds) {
     return scrubProgress == null ? ScrubProgress.createInitial(0, nowSeconds) : scrubProgress;
   }

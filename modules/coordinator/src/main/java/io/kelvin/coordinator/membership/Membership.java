@@ -287,8 +287,8 @@ public final class Membership implements Admission.ComputeNodes {
   }
 
   /**
-   * Returns the compute nodes that reach no storage node, or only slowly. If those are the
-   * majority, the storage nodes are at fault, and the list is empty.
+   * Returns the compute nodes that reach no storage node, or only slowly, or whose own disk stalls.
+   * If those are the majority, the cause is a common one, and the list is empty.
    */
   @Override
   public List<String> getDegradedNodeIds() {
@@ -299,7 +299,8 @@ public final class Membership implements Admission.ComputeNodes {
             .filter(
                 node ->
                     node.heartbeat.getIsStorageUnreachable()
-                        || node.heartbeat.getIsStorageLinkSlow())
+                        || node.heartbeat.getIsStorageLinkSlow()
+                        || node.heartbeat.getIsDiskSlow())
             .map(Node::getId)
             .toList();
     return 2 * nodeIds.size() <= computeNodes.size() ? nodeIds : List.of();

@@ -4,6 +4,7 @@ import io.kelvin.cluster.DataDirectory;
 import io.kelvin.cluster.HeartbeatSender;
 import io.kelvin.cluster.NodeLineage;
 import io.kelvin.compute.BandwidthProbe;
+import io.kelvin.compute.ComputeNode;
 import io.kelvin.compute.ResultDownloader;
 import io.kelvin.compute.StorageProbe;
 import io.kelvin.compute.TileUploader;
@@ -167,12 +168,7 @@ final class SimulatedComputeNode extends SimulatedDataNode {
     bandwidthProbe = new BandwidthProbe(transport, process);
     new HeartbeatSender(
             leader,
-            new NodeLineage()
-                .setChangeListener(
-                    () -> {
-                      drivers.forgetEpochs();
-                      executor.clearCaches();
-                    }),
+            ComputeNode.followLineage(new NodeLineage(), process, executor, drivers),
             process,
             this::createHeartbeat,
             response -> {
