@@ -155,6 +155,10 @@ public final class ResultDownloader {
           bytesAtLastFailure = plan.downloadedBytes.get();
           retry = query.getCoordinators().createRetry();
         }
+        if (!hasSucceeded) {
+          // The coordinator decides how long an active query waits for its compute nodes.
+          retry.deferDeadline();
+        }
         try {
           retry.awaitNextAttempt(failure);
         } catch (KelvinException timeout) {

@@ -36,6 +36,9 @@ public final class TileUploader {
   /** How many such series of extensions an attempt gets while other uploads make progress. */
   private static final int MAX_SERIES_COUNT = 20;
 
+  /** How many attempts that fail after they have advanced start the retry timeout again. */
+  private static final int MAX_INTERRUPTION_COUNT = 10;
+
   /** The upload URLs, and the catalog version at which they were issued. */
   private record Session(
       long baseVersion,
@@ -177,6 +180,7 @@ public final class TileUploader {
     Retry retry = coordinators.createRetry().deferDeadline();
     Set<String> untrustedOrigins = new HashSet<>();
     long lastProgress = getKnownProgress();
+    int interruptionCount = 0;
     while (true) {
       List<String> urls =
           suspectHosts.filterUrls(
@@ -186,14 +190,25 @@ public final class TileUploader {
       String url = urls.get(ThreadLocalRandom.current().nextInt(urls.size()));
       int timeoutMillis =
           TIMEOUT_FACTOR * retry.getAttemptTimeoutMillis() + tile.length / MIN_BYTES_PER_MILLI;
+      HttpCall call = coordinators.createCall("PUT", url + parameters, timeoutMillis);
+      long startMillis = retry.getElapsedMillis();
       KelvinException failure;
       try {
         Map<String, Object> acknowledgement =
-            putTile(url + parameters, metadata, tile, timeoutMillis, getKnownProgress());
+            putTile(call, url, metadata, tile, timeoutMillis, getKnownProgress());
         progressCount.incrementAndGet();
         return acknowledgement;
       } catch (IOException networkFailure) {
         failure = Retry.toException(url, networkFailure);
+        // An attempt counts as advancing until its connection breaks, or its body stalls.
+        long advancingMillis =
+            retry.getElapsedMillis()
+                - startMillis
+                - (failure.getCode() == ErrorCode.TIMEOUT ? call.getWriteIdleMillis() : 0);
+        if (advancingMillis >= Retry.INITIAL_TIMEOUT_MILLIS
+            && ++interruptionCount <= MAX_INTERRUPTION_COUNT) {
+          retry.deferDeadline();
+        }
       } catch (KelvinException errorReply) {
         failure = errorReply;
       }
@@ -229,12 +244,14 @@ public final class TileUploader {
   }
 
   private Map<String, Object> putTile(
-      String url, byte[] metadata, byte[] tile, int timeoutMillis, long startProgress)
+      HttpCall call,
+      String url,
+      byte[] metadata,
+      byte[] tile,
+      int timeoutMillis,
+      long startProgress)
       throws IOException {
-    HttpCall call =
-        coordinators
-            .createCall("PUT", url, timeoutMillis)
-            .addHeader("Content-Type", "application/octet-stream");
+    call.addHeader("Content-Type", "application/octet-stream");
     call.setReadTimeout(
         Math.clamp(
             MAX_SERIES_COUNT * (MAX_EXTENSION_COUNT + 1L) * timeoutMillis, 1, Integer.MAX_VALUE));

@@ -211,6 +211,19 @@ class ResultDownloaderTest {
     assertEquals("t1", failure.getMessage());
   }
 
+  @Test
+  void runningQueryOutlastsTheRetryTimeoutOfItsTransfers() throws IOException {
+    Reply[] pages = new Reply[41];
+    Arrays.fill(pages, createPage("running", "a", 0, createSlice(0)));
+    pages[40] = createPage("succeeded", "a", 1, createSlice(0, "/zero"));
+    server.addReplies(SLICES, pages);
+    server.addReplies(METADATA, createPack("zarr.json", "a"));
+    server.addReplies("/zero", createPack("x/c/0/0", "zero"));
+    // The 40 polls take at least four times the retry timeout of 500 ms.
+    server.replyDelayMillis = 50;
+    assertEquals(Map.of("zarr.json", "a", "x/c/0/0", "zero"), downloadFiles());
+  }
+
   private Map<String, String> downloadFiles() throws IOException {
     return downloadFiles((_, _, _) -> {});
   }

@@ -36,6 +36,36 @@ class SlowUploadTest {
     assertEquals(2, countAttempts(2));
   }
 
+  @Test
+  void attemptThatAdvancedStartsTheRetryTimeoutAgain() throws IOException {
+    AtomicInteger attemptCount = new AtomicInteger();
+    HttpServer node =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    node.createContext(
+        "/up",
+        exchange -> {
+          if (attemptCount.incrementAndGet() > 2) {
+            receiveTile(exchange, BLOCK_COUNT, 0);
+          } else {
+            receiveTile(exchange, 4, MILLIS_PER_BLOCK);
+            throw new IOException("the node exits during the upload");
+          }
+        });
+    node.start();
+    try (FakeServer coordinator = new FakeServer()) {
+      String url = "http://127.0.0.1:" + node.getAddress().getPort() + "/up?ticket=t";
+      coordinator.addReplies("/v1/", Reply.ofJson("base_version", 5, "urls", List.of(url)));
+      var options = new ConnectionOptions(List.of(coordinator.getUrl()), "t", null, false, 500);
+      new KelvinClient(
+              new Coordinators(options, FakeServer.LONG_ATTEMPT_TIMEOUT_MILLIS, () -> false))
+          .createUploader("d")
+          .uploadTile("a", new byte[BLOCK_COUNT * BLOCK_BYTES], "ff", false);
+      assertEquals(3, attemptCount.get());
+    } finally {
+      node.stop(0);
+    }
+  }
+
   /**
    * Uploads a tile to a node that reads only {@code readBlockCount} blocks of the first attempt.
    */

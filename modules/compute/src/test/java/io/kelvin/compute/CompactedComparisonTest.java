@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.kelvin.cluster.NodeRuntime;
+import io.kelvin.fakes.KnownBugs;
 import io.kelvin.format.SegmentDescription;
 import io.kelvin.format.SegmentInput;
 import io.kelvin.format.SegmentWriter;
@@ -95,15 +96,40 @@ class CompactedComparisonTest {
     TileComparison comparison =
         compareTiles(Scope.SHARED_READINGS, storeFile(tile), storeFile(tile));
     assertTrue(comparison.getSharedReadings().getHasEqualValues());
-    long requestCount =
-        storageNode
-            .getTransport()
-            .getReceivedCallCounts()
-            .getOrDefault(BlobMethods.READ_BLOBS.name(), 0L);
+    long requestCount = countReadRequests();
     // Each tile takes one request for its index, and requests that are at least half full.
     long maxRequestCount = 2L * (1 + Math.ceilDiv(tile.length, PREFETCH_BYTES / 2));
     assertTrue(
         requestCount >= 4 && requestCount <= maxRequestCount, "requestCount is " + requestCount);
+  }
+
+  @Test
+  void comparisonWithASmallTileReadsLittleOfALargeOne() {
+    Tile large = storeFile(createGrid(1_500, Box.GLOBE));
+    compareTiles(Scope.POSITIONS, large, large);
+    long bothTilesRequestCount = countReadRequests();
+    assertTrue(bothTilesRequestCount > 20, "bothTilesRequestCount is " + bothTilesRequestCount);
+
+    compareTiles(Scope.POSITIONS, large, storeFile(createGrid(4, new Box(10, 10, 10.1, 10.1))));
+    long requestCount = countReadRequests() - bothTilesRequestCount;
+    KnownBugs.expectFailure(
+        "K842",
+        requestCount > bothTilesRequestCount / 4,
+        "a comparison with 16 readings takes %d requests, and one of two large tiles %d"
+            .formatted(requestCount, bothTilesRequestCount));
+  }
+
+  private static byte[] createGrid(int side, Box box) {
+    var dataset =
+        new SyntheticDataset(Layout.GRID, 1, side, SyntheticDataset.DEFAULT_START, 1, box, null);
+    return TileEncoder.encode(dataset.generateTile(0)).bytes();
+  }
+
+  private long countReadRequests() {
+    return storageNode
+        .getTransport()
+        .getReceivedCallCounts()
+        .getOrDefault(BlobMethods.READ_BLOBS.name(), 0L);
   }
 
   private TileComparison compareTiles(Scope scope, Tile first, Tile second) {

@@ -8,6 +8,7 @@ import io.kelvin.cluster.NodeRuntime;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
+import io.kelvin.fakes.KnownBugs;
 import io.kelvin.format.TileEncoder;
 import io.kelvin.protocol.BlobMethods;
 import io.kelvin.protocol.LeaderMethods;
@@ -34,9 +35,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -69,6 +72,8 @@ class TileUploadTest {
       new ConcurrentLinkedQueue<>();
   private long lastBlobId;
   private volatile long maxUncommittedCount;
+  private final Set<String> unfinishedTileIds = new HashSet<>();
+  private volatile long maxUnfinishedCount;
   private RelayCluster cluster;
 
   @BeforeEach
@@ -245,6 +250,29 @@ class TileUploadTest {
     }
   }
 
+  @Test
+  void comparisonsLeaveRoomForOtherUploads() throws Exception {
+    addNode(Long.MAX_VALUE);
+    String address = addNode(Long.MAX_VALUE).getInfo().getAddress();
+    CompareTilesRequest comparison = createComparison(List.of(address));
+    int slotCount = 4; // The node's 2 MiB for uploads, at 512 KiB each.
+    requiredComparisons.addAll(Collections.nCopies(slotCount, List.of(comparison, comparison)));
+    try (ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor()) {
+      List<Future<HttpResponse<byte[]>>> replies = new ArrayList<>();
+      for (int index = 0; index <= slotCount; index++) {
+        String url = createUrl().replace("a%20b.nc", "tile-" + index);
+        replies.add(clients.submit(() -> cluster.send("PUT", url, TILE)));
+      }
+      for (Future<HttpResponse<byte[]>> reply : replies) {
+        assertEquals(200, reply.get().statusCode());
+      }
+    }
+    KnownBugs.expectFailure(
+        "K844",
+        maxUnfinishedCount <= slotCount,
+        "the fifth upload starts only after one of four that await comparisons has ended");
+  }
+
   /** Returns a tile's header that declares an index of {@code indexLength} bytes, and zeros. */
   private static byte[] createHeader(int indexLength) {
     ByteBuffer bytes = ByteBuffer.allocate(indexLength).order(ByteOrder.LITTLE_ENDIAN);
@@ -306,6 +334,8 @@ class TileUploadTest {
 
   private CompletableFuture<PlaceTileResponse> placeTile(PlaceTileRequest request) {
     maxUncommittedCount = Math.max(maxUncommittedCount, lastBlobId + 1 - commits.size());
+    unfinishedTileIds.add(request.getUpload().getTileId());
+    maxUnfinishedCount = Math.max(maxUnfinishedCount, unfinishedTileIds.size());
     List<NodeInfo> targets =
         candidates.stream()
             .filter(node -> !request.getExcludedNodeIdsList().contains(node.getNodeId()))
@@ -330,6 +360,7 @@ class TileUploadTest {
               .addAllRequiredComparisons(requiredComparisons.remove())
               .build());
     }
+    unfinishedTileIds.remove(request.getUpload().getTileId());
     return CompletableFuture.completedFuture(
         TileAcknowledgement.newBuilder().setTileId(request.getUpload().getTileId()).build());
   }

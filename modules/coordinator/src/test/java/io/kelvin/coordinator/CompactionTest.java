@@ -11,6 +11,7 @@ import io.kelvin.coordinator.compaction.CompactionStatus;
 import io.kelvin.coordinator.term.CompactionOptions;
 import io.kelvin.coordinator.term.LayoutPins;
 import io.kelvin.core.ErrorCode;
+import io.kelvin.fakes.KnownBugs;
 import io.kelvin.protocol.CompactionMethods;
 import io.kelvin.protocol.FeatureLevels;
 import io.kelvin.protocol.LeaderMethods;
@@ -481,6 +482,35 @@ final class CompactionTest {
     assertEquals(0, getLayout().getStaleSegmentCount());
     assertEquals(4, compactor.countBuildRequests());
     assertOnlyRecordedFilesAreStored();
+  }
+
+  @Test
+  void frequentElectionsDoNotStopBackgroundCompaction() {
+    startCluster(true, AMPLE_SPACE_BYTES, 4);
+    // The scans are QUIET_MILLIS / 4 apart.
+    for (int election = 1; election <= 30; election++) {
+      cluster.electLeader(election % 3);
+      cluster.loop.runFor(QUIET_MILLIS / 5);
+    }
+    assertEquals(0, getLayout().getUncompactedTileCount());
+  }
+
+  @Test
+  void batchContinuesAfterAnElection() {
+    startCluster(false, AMPLE_SPACE_BYTES, 4);
+    assertNull(compactDataset().error());
+    long expectedBuildCount = compactor.countBuildRequests();
+
+    startCluster(false, AMPLE_SPACE_BYTES, 4);
+    startSlowBuilds();
+    cluster.electLeader(1);
+    cluster.loop.runFor(2_000);
+    assertNull(compactDataset().error());
+    KnownBugs.expectFailure(
+        "K848",
+        compactor.countBuildRequests() > expectedBuildCount,
+        "%d build tasks ran instead of %d"
+            .formatted(compactor.countBuildRequests(), expectedBuildCount));
   }
 
   private void startCluster(boolean isBackground, long spareBytes, int tileCount) {

@@ -4,11 +4,14 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.kelvin.coordinator.term.LayoutPins;
+import io.kelvin.core.QueryParser;
+import io.kelvin.protocol.DriverMethods;
 import io.kelvin.protocol.LeaderMethods;
 import io.kelvin.protocol.proto.RecoverSliceRequest;
 import io.kelvin.protocol.proto.StartDriverRequest;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -99,6 +102,22 @@ class FileReleaseTest {
         cluster.storageNodes.stream()
             .filter(node -> node.isRunning() && node.tiles.contains(segmentId))
             .count());
+  }
+
+  @Test
+  void explanationKeepsTheInputsUntilItEnds() {
+    cluster.network.requestDelayMillis =
+        call -> call.method().equals(DriverMethods.EXPLAIN) ? 25_000 : 1;
+    CompletableFuture<String> explanation =
+        cluster
+            .getLeader()
+            .queries()
+            .explainQuery(QueryParser.parse(TestCluster.QUERY_JSON), "ada");
+    long segmentId = cluster.swapTiles();
+    cluster.loop.runFor(20_000);
+    assertTrue(cluster.getStoredBlobIds().containsAll(inputIds));
+    cluster.await(explanation);
+    assertReleased(segmentId);
   }
 
   private void assertKept() {

@@ -4,16 +4,15 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import com.sun.management.ThreadMXBean;
 import io.kelvin.coordinator.query.SliceRecovery;
 import io.kelvin.core.ErrorCode;
+import io.kelvin.fakes.Allocations;
 import io.kelvin.protocol.BlobMessages;
 import io.kelvin.protocol.LeaderMethods;
 import io.kelvin.protocol.proto.ListFinishedSlicesRequest;
 import io.kelvin.protocol.proto.RecoverSliceRequest;
 import io.kelvin.protocol.proto.SliceResult;
 import io.kelvin.protocol.proto.StartDriverRequest;
-import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -138,12 +137,13 @@ class ManySlicesTest {
   }
 
   private long measureBytesPerPoll(RecoverSliceRequest report, int pollCount) {
-    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-    long startBytes = threads.getCurrentThreadAllocatedBytes();
-    for (int index = 0; index < pollCount; index++) {
-      var _ = cluster.getLeader().queries().getRecovery().recoverSlice(report);
-    }
-    return (threads.getCurrentThreadAllocatedBytes() - startBytes) / pollCount;
+    Runnable polls =
+        () -> {
+          for (int index = 0; index < pollCount; index++) {
+            var _ = cluster.getLeader().queries().getRecovery().recoverSlice(report);
+          }
+        };
+    return Allocations.measureBytes(polls) / pollCount;
   }
 
   private RecoverSliceRequest createLossReport() {

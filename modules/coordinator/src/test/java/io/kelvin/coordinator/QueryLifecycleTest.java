@@ -8,6 +8,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.kelvin.coordinator.membership.Node;
 import io.kelvin.coordinator.query.QueryStatus;
+import io.kelvin.coordinator.term.AbsenceTimeouts;
+import io.kelvin.coordinator.term.CompactionOptions;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.core.Query;
@@ -438,5 +440,28 @@ class QueryLifecycleTest {
     TestQuery.submit(cluster, "bo");
     TestQuery.submit(cluster, "cy");
     assertThrows(KelvinException.class, () -> TestQuery.submit(cluster, "di"));
+  }
+
+  @Test
+  void forcedStrategyIsAcceptedWhileANodeThatItNeedsIsAwaited() {
+    // The accumulator of 64 MiB fits on two nodes, but not on one.
+    Query partitioned =
+        QueryParser.parse(
+            """
+            {"dataset": "swath", "bbox": [0, 0, 16, 8], "grid": {"width": 4096, "height": 4096},
+             "aggregates": {"n": {"op": "count"}}, "strategy": "partitioned"}
+            """);
+    TestCluster pair =
+        new TestCluster(
+            2, 2, 2, 1, new AbsenceTimeouts(5_000, 60_000), 2, CompactionOptions.DEFAULT);
+    pair.ingestTiles(1);
+    pair.computeNodes.getFirst().kill();
+    pair.loop.runFor(20_000);
+    assertEquals("", TestQuery.submit(pair, "ada", partitioned).getRecord().getErrorCode());
+
+    pair.loop.runFor(60_000);
+    KelvinException refusal =
+        assertThrows(KelvinException.class, () -> TestQuery.submit(pair, "ada", partitioned));
+    assertEquals(ErrorCode.REFUSED, refusal.getCode());
   }
 }

@@ -16,6 +16,12 @@ public final class ScanMemory {
   /** A page's projected coordinates, and the intermediate values of the projection. */
   private static final long PROJECTION_BYTES = 128 << 10;
 
+  /** The outlines of a group of footprints, and the cells and fractions of their batches. */
+  private static final long FOOTPRINT_BASE_BYTES = 192 << 10;
+
+  /** Footprints fill a batch for each of 2 x 2 adjacent blocks, with an array for each input. */
+  private static final long FOOTPRINT_BATCH_COUNT = 4;
+
   /** A page of a constant, as float32 and as float64. */
   private static final long CONSTANT_BYTES = 14 << 10;
 
@@ -39,10 +45,15 @@ public final class ScanMemory {
    * @param columnCount the columns of the query, with lat, lon and time
    * @param inputColumnCount those of them that the aggregates' inputs read
    * @param registerCount the intermediate values that its expressions hold at once
+   * @param inputCount the distinct inputs of the aggregates
    */
   public static long estimateScannerBytes(
-      Grid grid, int columnCount, int inputColumnCount, int registerCount) {
+      Grid grid, int columnCount, int inputColumnCount, int registerCount, int inputCount) {
+    long footprintBytes =
+        FOOTPRINT_BASE_BYTES
+            + (inputCount * FOOTPRINT_BATCH_COUNT + registerCount) * REGISTER_BYTES;
     return SCANNER_BASE_BYTES
+        + (grid.hasFootprints() ? footprintBytes : 0)
         + (grid.mapping() instanceof ProjectedMapping ? PROJECTION_BYTES : 0)
         + columnCount * CONSTANT_BYTES
         + (inputColumnCount * REGISTERS_PER_INPUT_COLUMN + registerCount) * REGISTER_BYTES;

@@ -16,12 +16,20 @@ public final class Feasibility {
 
   private Feasibility() {}
 
-  /** Throws REFUSED, with the needed and available bytes and what would make the query fit. */
-  public static void check(QueryModel model, List<NodeInfo> liveComputeNodes, long maxResultBytes) {
+  /**
+   * Throws REFUSED, with the needed and available bytes and what would make the query fit.
+   *
+   * @param awaitedNodeCount the absent compute nodes that are expected to return
+   */
+  public static void check(
+      QueryModel model,
+      List<NodeInfo> liveComputeNodes,
+      int awaitedNodeCount,
+      long maxResultBytes) {
     checkSize(model, liveComputeNodes, maxResultBytes);
     Query query = model.query();
     if (query.strategy() != Strategy.AUTO && !liveComputeNodes.isEmpty()) {
-      int nodeCount = liveComputeNodes.size();
+      int nodeCount = liveComputeNodes.size() + awaitedNodeCount;
       int groupCount = getGroupCount(query.strategy(), query.groupCount(), nodeCount);
       Optional<String> reason =
           findObstacle(model, query.strategy(), groupCount, getSmallestBudget(liveComputeNodes));

@@ -350,6 +350,7 @@ class PlannerTest {
     Feasibility.check(
         QueryModel.create(spec),
         Collections.nCopies(nodeCount, createComputeNode(budgetBytes)),
+        0,
         256L << 30);
   }
 

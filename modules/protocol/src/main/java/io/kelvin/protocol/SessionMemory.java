@@ -66,7 +66,11 @@ public final class SessionMemory {
     int columnCount = COORDINATE_COLUMN_COUNT + query.getVariableNames().size();
     long scanBytes =
         ScanMemory.estimateScannerBytes(
-                query.grid(), columnCount, columnCount, query.getInputs().size())
+                query.grid(),
+                columnCount,
+                columnCount,
+                query.getInputs().size(),
+                query.getInputs().size())
             + (long) columnCount * MAX_COLUMN_CHUNK_BYTES
             + ScanMemory.estimateDecodersBytes(
                 ScanMemory.countDecoders(columnCount), MAX_COLUMN_CHUNK_BYTES)

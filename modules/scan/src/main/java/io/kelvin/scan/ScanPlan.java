@@ -122,7 +122,7 @@ public final class ScanPlan {
             + conjuncts.stream().mapToInt(c -> c.program().registerCount() - columnCount).sum()
             - columnCount;
     return ScanMemory.estimateScannerBytes(
-        layout.grid(), columnCount, inputProgram.columns().length, registerCount);
+        layout.grid(), columnCount, inputProgram.columns().length, registerCount, inputs.size());
   }
 
   /** Binds the plan to a tile's columns. */

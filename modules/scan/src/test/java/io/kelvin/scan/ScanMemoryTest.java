@@ -20,6 +20,7 @@ import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -96,6 +97,32 @@ class ScanMemoryTest {
 
     assertFalse(filtered.needsMaskIndex());
     assertSame(plan.findMaskIndex(), filtered.findMaskIndex());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 48})
+  void estimateCoversTheBuffersOfFootprints(int meanCount) throws IllegalAccessException {
+    String means =
+        IntStream.range(0, meanCount)
+            .mapToObj(
+                index ->
+                    """
+                    "mean_%d": {"op": "mean", "value": "x", "where": "kind == %d"}"""
+                        .formatted(index, index))
+            .collect(Collectors.joining(", "));
+    Query query =
+        QueryParser.parse(
+            """
+            {"dataset": "swath", %s, "footprints": true, "aggregates": {%s}}
+            """
+                .formatted(ALIGNED_GRID, means));
+    ScanPlan plan = new ScanPlan(query, new BlockLayout(query.grid(), 4, 4, 1));
+
+    long scannerBytes = measureBytes(plan.newScanner());
+    assertTrue(
+        scannerBytes <= plan.estimateScannerBytes(),
+        "scannerBytes is %d, and the estimate %d"
+            .formatted(scannerBytes, plan.estimateScannerBytes()));
   }
 
   private static ScanPlan createPlan(String grid) {

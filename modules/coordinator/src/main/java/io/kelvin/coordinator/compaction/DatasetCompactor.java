@@ -35,6 +35,7 @@ final class DatasetCompactor {
   private static final Backoff BACKOFF = new Backoff(500, 600_000);
   private static final long FULL_DISK_DELAY_MILLIS = 2_000;
   private static final int SCANS_PER_QUIET_TIME = 4;
+  private static final int FIRST_SCAN_DELAY_DIVISOR = 15;
 
   /** A request to compact the tiles up to {@code maxVersion}. */
   private record Request(long maxVersion, CompletableFuture<Void> completion) {}
@@ -63,8 +64,12 @@ final class DatasetCompactor {
     this.context = context;
     term = context.term();
     this.dataset = dataset;
+    // The running time continues across elections, which therefore cannot postpone every scan.
+    long intervalMillis = Math.max(1, context.getOptions().quietMillis() / SCANS_PER_QUIET_TIME);
+    long remainingMillis = intervalMillis - term.getRunningTimeMillis() % intervalMillis;
     // After an election or a restart, repair and the resumed queries go first.
-    delayNextScan();
+    nextScanMillis =
+        term.getMillis() + Math.max(remainingMillis, intervalMillis / FIRST_SCAN_DELAY_DIVISOR);
   }
 
   /** Completes once no file up to {@code maxVersion} needs compaction. Requests are merged. */

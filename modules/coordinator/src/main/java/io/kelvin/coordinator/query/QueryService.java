@@ -5,6 +5,7 @@ import io.kelvin.coordinator.membership.FailureDetector;
 import io.kelvin.coordinator.membership.Membership;
 import io.kelvin.coordinator.membership.Node;
 import io.kelvin.coordinator.replication.ResultCollector;
+import io.kelvin.coordinator.term.LayoutPins;
 import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Json;
@@ -35,6 +36,7 @@ import io.kelvin.protocol.proto.ReportProgressResponse;
 import io.kelvin.protocol.proto.Reservation;
 import io.kelvin.protocol.proto.ReserveMemoryRequest;
 import io.kelvin.protocol.proto.ReserveMemoryResponse;
+import io.kelvin.transport.Failures;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -158,6 +160,7 @@ public final class QueryService {
     Feasibility.check(
         QueryModel.create(term.getCatalog().createSpec(command.build()), query),
         getUsableNodes(),
+        countAwaitedNodes(),
         term.getOptions().maxResultBytes());
     CoordinateLimit.checkSize(query, term.getOptions().getMemory());
     checkQueueLength(user);
@@ -190,7 +193,9 @@ public final class QueryService {
     QuerySpec spec = term.getCatalog().createSpec(createAcceptance(query, user).build());
     Feasibility.checkSize(
         QueryModel.create(spec, query), getUsableNodes(), term.getOptions().maxResultBytes());
-    return requestExplanation(spec, new ArrayList<>());
+    LayoutPins.Pin pin = term.getLayoutPins().pinLayout(query.dataset());
+    return Failures.capture(() -> requestExplanation(spec, new ArrayList<>()))
+        .whenComplete((_, _) -> pin.close());
   }
 
   /**
@@ -389,6 +394,12 @@ public final class QueryService {
 
   private List<NodeInfo> getUsableNodes() {
     return membership.getComputeNodeInfos(membership::acceptsQueries);
+  }
+
+  private int countAwaitedNodes() {
+    return membership
+        .getComputeNodeInfos(node -> membership.isAwaited(node) && !node.isDraining())
+        .size();
   }
 
   private AcceptQuery.Builder createAcceptance(Query query, String user) {

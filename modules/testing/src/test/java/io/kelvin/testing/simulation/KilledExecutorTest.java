@@ -3,6 +3,7 @@ package io.kelvin.testing.simulation;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.kelvin.fakes.FakeNetwork;
+import io.kelvin.fakes.KnownBugs;
 import io.kelvin.protocol.proto.ExecutorCommand;
 import io.kelvin.protocol.proto.SyncRequest;
 import java.nio.file.Path;
@@ -21,7 +22,9 @@ class KilledExecutorTest {
 
   @Test
   void queryThatGetsItsExecutorsKilledEnds() {
-    new Simulation(0, new DirectedScenario(this::killSliceOwners), directory, false).run();
+    new Simulation(
+            0, new DirectedScenario(context -> killSliceOwners(context, false)), directory, false)
+        .run();
     assertTrue(
         killCount < MAX_KILL_COUNT,
         "the query was still running after " + killCount + " kills of compute nodes");
@@ -35,6 +38,17 @@ class KilledExecutorTest {
             directory,
             false)
         .run();
+  }
+
+  @Test
+  void queryThatGetsItsExecutorsKilledEndsDespiteElections() {
+    new Simulation(
+            0, new DirectedScenario(context -> killSliceOwners(context, true)), directory, false)
+        .run();
+    KnownBugs.expectFailure(
+        "K852",
+        killCount == MAX_KILL_COUNT,
+        "with an election after every third kill, the query was still running after " + killCount);
   }
 
   /** No task can end while the nodes crash, and the query must succeed afterwards. */
@@ -52,7 +66,7 @@ class KilledExecutorTest {
     context.setWorkersStalled(false);
   }
 
-  private void killSliceOwners(ScenarioContext context) {
+  private void killSliceOwners(ScenarioContext context, boolean changesLeader) {
     List<SimulatedComputeNode> owners = new ArrayList<>();
     context.cluster.network.addObserver(
         new FakeNetwork.Observer() {
@@ -75,6 +89,9 @@ class KilledExecutorTest {
       if (owner.isAlive()) {
         context.cluster.clock.schedule(RESTART_DELAY_MILLIS, context.faults.crashNode(owner));
         killCount++;
+        if (changesLeader && killCount % 3 == 0) {
+          context.cluster.deposeLeader();
+        }
       }
     }
   }

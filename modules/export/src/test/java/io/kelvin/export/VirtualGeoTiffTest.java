@@ -1,0 +1,58 @@
+package io.kelvin.export;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.kelvin.core.BlockLayout;
+import io.kelvin.core.Query;
+import io.kelvin.core.QueryParser;
+import io.kelvin.fakes.Allocations;
+import io.kelvin.fakes.KnownBugs;
+import io.kelvin.result.ResultSchema;
+import io.kelvin.result.ZarrReader;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class VirtualGeoTiffTest {
+  @TempDir private Path directory;
+
+  /** The coordinator opens the file anew for each range that a client requests. */
+  @Test
+  void costOfARangeDoesNotDependOnTheBandCount() throws IOException {
+    long smallBytes = measureRangeBytes(100);
+    long largeBytes = measureRangeBytes(3_000);
+    KnownBugs.expectFailure(
+        "K850",
+        largeBytes > 10 * smallBytes,
+        "reading 8 bytes allocates %d bytes with 300 bands, and %d with 9,000"
+            .formatted(smallBytes, largeBytes));
+  }
+
+  private long measureRangeBytes(int stepCount) throws IOException {
+    Query query =
+        QueryParser.parse(
+            """
+            {"dataset": "sample", "bbox": [0, 0, 1, 1], "time": ["%s", "%s"],
+             "grid": {"width": 1, "height": 1, "time_step": "P1D"},
+             "aggregates": {"peak": {"op": "max", "value": "sst"}, "total": {"op": "sum", "value": "sst"},
+               "spread": {"op": "histogram", "value": "sst", "range": [270, 300], "bins": 3}}}"""
+                .formatted(Instant.EPOCH, Instant.EPOCH.plus(stepCount, ChronoUnit.DAYS)));
+    var schema =
+        new ResultSchema(query, new BlockLayout(query.grid(), 0, 0, 1), SampleResults.ARRAYS, 7);
+    Path zarr = directory.resolve(stepCount + ".zarr");
+    for (Map.Entry<String, byte[]> object : schema.getMetadata().entrySet()) {
+      Files.createDirectories(zarr.resolve(object.getKey()).getParent());
+      Files.write(zarr.resolve(object.getKey()), object.getValue());
+    }
+    ZarrReader reader = ZarrReader.open(zarr);
+    Runnable request =
+        () -> assertEquals(8, new VirtualGeoTiff(reader, "spread").readRange(0, 8).length);
+    request.run(); // The first run also loads classes.
+    return Allocations.measureBytes(request);
+  }
+}
