@@ -1,13 +1,17 @@
 """Reruns, shards, manifests and archives."""
 
 import bz2
+import contextlib
+import ctypes
 import gzip
 import io
 import json
 import os
+import select
 import subprocess
 import tarfile
 import zipfile
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import pytest
@@ -15,6 +19,18 @@ from clusters.local import LocalCluster
 
 import kelvin
 from sources.granules import PIXEL_COUNT, sum_by_day, write_granule, write_raster
+
+IN_ACCESS = 1
+
+
+@contextlib.contextmanager
+def watch_reads(paths: list[Path]) -> Iterator[Callable[[], bool]]:
+    """Yield a function that returns whether any process has read one of paths since the with block began."""
+    libc = ctypes.CDLL(None)
+    with open(libc.inotify_init1(os.O_CLOEXEC), "rb") as events:
+        for path in paths:
+            assert libc.inotify_add_watch(events.fileno(), bytes(path), IN_ACCESS) > 0
+        yield lambda: bool(select.select([events], [], [], 0)[0])
 
 
 def list_errors(lines: list[dict]) -> dict[str, str]:
@@ -32,11 +48,17 @@ def test_skips_only_unchanged_files(cluster: LocalCluster, client: kelvin.Client
     client.ingest("daily", tmp_path / "in")
     cluster.run_command("cluster", "stop")
     cluster.run_command("cluster", "start")
-    assert list_read_ids() == []
+    with watch_reads(paths) as has_reads:
+        assert list_read_ids() == []
+        assert not has_reads()
     status = paths[0].stat()
     write_granule(paths[0], 0, value=3)
     os.utime(paths[0], ns=(status.st_atime_ns, status.st_mtime_ns))  # as `cp -p` does
-    assert list_read_ids(replace=True) == ["0.nc"]
+    with watch_reads(paths[:1]) as has_changed_file_reads, watch_reads(paths[1:]) as has_skipped_file_reads:
+        assert list_read_ids(replace=True) == ["0.nc"]
+        assert has_changed_file_reads()
+        assert not has_skipped_file_reads()
+    assert sum_by_day(client, "daily")[0] == 36
     write_granule(paths[0], 0)
     write_granule(paths[1], 1, value=5)
     client.delete_tile("daily", "2.nc")
