@@ -60,7 +60,10 @@ def create_parser() -> argparse.ArgumentParser:
     random_parser.add_argument(
         "--fault-seconds", type=float, nargs="+", default=SHORT_DURATIONS_SECONDS, help="the fault durations to draw"
     )
-    reuse_parser.add_argument("--memory", type=int, default=256, help="each compute node's, in MiB")
+    reuse_parser.add_argument("--memory", type=int, default=64, help="each compute node's, in MiB")
+    reuse_parser.add_argument(
+        "--defaults", action="store_true", help="use the default outage timeout, compaction and maintenance"
+    )
     scenario_parser.add_argument("names", nargs="*", help=f"by default all of {', '.join(SCENARIOS)}")
     scenario_parser.add_argument("--jobs", type=int, default=1, help="scenarios at a time")
     scenario_parser.add_argument("--segments", action="store_true", help="compact the base tiles first")
@@ -117,22 +120,24 @@ def run_random_faults(
     check_coverage(testbed, ["swap"] * options.is_compacted + ["cache_hit"] * options.uses_cache)
 
 
-def run_reuse_faults(directory: Path, seconds: float, seed: int, memory_bytes: int) -> None:
+def run_reuse_faults(directory: Path, seconds: float, seed: int, memory_bytes: int, uses_defaults: bool) -> None:
     """Run reuse_load under random faults, for half of seconds before a restore and half after it."""
-    testbed = Testbed(
-        directory, Options(memory_bytes=memory_bytes, workload="reuse", is_compacted=True, uses_defaults=True)
+    options = Options(
+        memory_bytes=memory_bytes, workload="reuse", is_compacted=uses_defaults, uses_defaults=uses_defaults
     )
+    testbed = Testbed(directory, options)
     for phase in (0, 1):
         injector = Injector(
-            testbed.cluster, testbed.history, 2 * seed + phase, SHORT_DURATIONS_SECONDS, uses_maintenance=True
+            testbed.cluster, testbed.history, 2 * seed + phase, SHORT_DURATIONS_SECONDS, uses_maintenance=uses_defaults
         )
         with reuse_load.run_load(testbed.target, f"{seed}-{phase}"), injector.inject_faults():
             wait_until(lambda: testbed.history.failure_count, seconds / 2)
-            wait_for_first_compaction(testbed.history)
+            if options.is_compacted:
+                wait_for_first_compaction(testbed.history)
         if phase == 0:
             reuse_load.restore_older_catalog(testbed, injector)
     testbed.record_final_state(injector.find_corrupt_files)
-    check_coverage(testbed, ["swap", "cache_hit", "kept_state", "restore"])
+    check_coverage(testbed, ["swap"] * options.is_compacted + ["cache_hit", "kept_state", "restore"])
 
 
 def run_remote_load(arguments: argparse.Namespace) -> None:
@@ -182,7 +187,7 @@ def run_command(arguments: argparse.Namespace) -> bool:
     if arguments.command == "load":
         run_remote_load(arguments)
     elif arguments.command == "reuse":
-        run_reuse_faults(directory, arguments.seconds, arguments.seed, arguments.memory << 20)
+        run_reuse_faults(directory, arguments.seconds, arguments.seed, arguments.memory << 20, arguments.defaults)
     elif arguments.command == "random":
         options = Options(
             storage_count=arguments.replicas + 2,

@@ -29,14 +29,16 @@ def run_load(target: Target, seed: str) -> contextlib.AbstractContextManager[Non
     sessions = [Session(target, Random(f"{seed} query {index}")) for index in range(_QUERY_CLIENT_COUNT)]
     writer = functools.partial(_run_writes, Session(target, Random(f"{seed} write")), seed)
     compactor = functools.partial(load.run_compactions, Session(target, Random(f"{seed} compaction")))
+    compactors = [compactor] if target.is_compacted else []
     readers = [functools.partial(_run_queries, session) for session in sessions]
-    return load.run_threads(target.history, [writer, compactor, *readers])
+    return load.run_threads(target.history, [writer, *compactors, *readers])
 
 
 def restore_older_catalog(testbed: Testbed, injector: Injector) -> None:
-    """Restore a backup that lacks some tiles, after a swap and every family's kept state have included them.
+    """Restore a backup that lacks some tiles, after every family has kept a state that includes them.
 
-    Leaders and storage nodes are killed while the restored catalog searches for the segments.
+    If the target is compacted, a swap includes them too. Leaders and storage nodes are killed while the restored
+    catalog searches for the segments.
     """
     assert wait_until(injector.has_full_redundancy, load.RELEASE_TIMEOUT_SECONDS)
     backup = download_backup(testbed)
@@ -50,7 +52,8 @@ def restore_older_catalog(testbed: Testbed, injector: Injector) -> None:
         submit = session.submit_custom_query(query)
         assert "digests" in session.fetch_outcome(submit)
         session.release_query(submit["query_id"])
-    assert "error" not in session.compact_dataset()
+    if testbed.target.is_compacted:
+        assert "error" not in session.compact_dataset()
 
     def kill_nodes() -> None:
         start = get_time()
