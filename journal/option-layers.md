@@ -18,6 +18,18 @@ They were compared by argument.
 | An asset's scaling beside another one in the file | Refuse | The documents promised that STAC precedes the file, and catalogs add offsets that the files lack |
 | | **The asset's applies if the type fits; one from `item_assets` or `--scenes` yields** | Chosen. Only the asset's is about this very file |
 
+## Revisions (K870 to K877)
+
+| Question | Option | Verdict |
+|---|---|---|
+| A saved time beside a stated one | The saved one, by the order of layers | It stored a tag's time of writing in place of the item's |
+| | **The stated one** | Chosen. It is about this very file, and 0.6.0 took it |
+| `--fill` with `--save-layout` | It adds to the saved values | A wrong value could not be corrected |
+| | **It replaces those of its variable** | Chosen. A flat layout cannot state "all variables but one", so that case is refused; listing the file's other variables would drop the value for a later file's further ones |
+| A saved scale that records no replaced statement, beside an item's different one | Refuse | It stopped daily jobs on datasets of 0.6.0 |
+| | The saved one | Wrong where 0.6.0 copied it from an earlier item |
+| | **The item's, with a warning** | Chosen, as 0.6.0 read it. A layout does not show whether its scale was a flag, so a correction saved by 0.6.0 must be saved once more |
+
 ## What had to stay
 
 A content hash has the text of the flags, with the statements in their old merged form. With any other text, each rerun of a stored STAC item would be a conflict, so

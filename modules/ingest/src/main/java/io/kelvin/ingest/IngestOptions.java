@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -183,6 +184,31 @@ public record IngestOptions(
         null, null, null, List.of(), omittedFillValues, omittedRanges, omittedScales, false);
   }
 
+  /**
+   * Returns these options without the fill values of the variables that have some in {@code flags}.
+   */
+  public IngestOptions withoutFillValuesOf(IngestOptions flags, VariableKeys keys) {
+    Map<String, List<Double>> rest = selectUncovered(fillValues, flags.fillValues, keys);
+    return new IngestOptions(lat, lon, time, variables, rest, validRanges, scales, assumesComplete);
+  }
+
+  /** Returns a variable whose own fill values omit one that {@code saved} has for all variables. */
+  public Optional<String> findKeyReplacingSharedFillValue(IngestOptions saved, VariableKeys keys) {
+    List<Double> sharedValues =
+        saved
+            .withoutFillValuesOf(this, keys)
+            .fillValues
+            .getOrDefault(ALL_VARIABLES, List.of())
+            .stream()
+            .filter(value -> !value.isNaN())
+            .toList();
+    return fillValues.entrySet().stream()
+        .filter(entry -> !entry.getValue().containsAll(sharedValues))
+        .map(Map.Entry::getKey)
+        .filter(key -> keys.isCovered(key, List.of(ALL_VARIABLES)))
+        .findFirst();
+  }
+
   /** Returns the keys that have {@code value} or NaN among their fill values. */
   private List<String> listKeysOfFillValue(Double value) {
     return fillValues.entrySet().stream()
@@ -320,7 +346,7 @@ public record IngestOptions(
 
   private static double parseNumber(String flag, String text) {
     try {
-      return Double.parseDouble(text);
+      return text.equalsIgnoreCase("nan") ? Double.NaN : Double.parseDouble(text);
     } catch (NumberFormatException e) {
       throw new KelvinException(
           ErrorCode.INVALID_INPUT, flag + " value '" + text + "' is not a number", e);

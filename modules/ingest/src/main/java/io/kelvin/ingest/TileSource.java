@@ -215,20 +215,22 @@ public final class TileSource implements AutoCloseable {
                   hasNewScale ? GeoTiffPlan.removeSourceOverrides(saved) : saved,
                   VariableKeys.LITERAL);
           Layout layout = stated.withDefaults(profile);
-          TilePlan plan = new GeoTiffPlan(file, path, layout, request);
+          TilePlan plan = new GeoTiffPlan(file, path, layout, saved, request);
           return new ResolvedPlan(
               plan,
               Resolution.create(layout, stated, Layout.GEOTIFF, plan.getAlternatives())
                   .withSources(request.listSources(saved, traits, _ -> true)));
         };
     for (Layout saved : request.findSavedLayouts(traits)) {
+      ResolvedPlan resolved;
       try {
-        ResolvedPlan resolved = planner.apply(saved);
-        if (((GeoTiffPlan) resolved.plan()).isSettledBy(saved)) {
-          return resolved;
-        }
+        resolved = planner.apply(saved);
       } catch (KelvinException _) {
-        // The layout is for other files. A fault of this file recurs without it.
+        continue; // The layout is for other files. A fault of this file recurs without it.
+      }
+      if (((GeoTiffPlan) resolved.plan()).isSettledBy(saved)) {
+        request.checkFillValuesAreReplaceable(saved, VariableKeys.LITERAL);
+        return resolved;
       }
     }
     ResolvedPlan resolved = planner.apply(Layout.EMPTY);

@@ -57,7 +57,21 @@ record StacAssets(SourceStores stores, @Nullable String assetKey, Predicate<Stri
     } catch (KelvinException failure) {
       collectionFailure = failure.getMessage();
     }
-    StacBands bands = new StacBands(asset, properties, definition);
+    StacBands bands = new StacBands(asset, properties, definition, assets.values());
+    List<SourceEntry.Band> packings = List.of();
+    int itemBandCount = 0;
+    try {
+      packings = bands.parseBands();
+      itemBandCount = bands.countInheritedBands();
+      collectionFailure =
+          collectionFailure != null ? collectionFailure : bands.findDefinitionMismatch();
+    } catch (KelvinException failure) {
+      // Invalid fields do not fail a NetCDF or HDF5 file, to which they would not apply.
+      if (Stream.of(Json.getString(asset, "type", ""), file.getName())
+          .noneMatch(CONTAINER.asPredicate())) {
+        throw failure;
+      }
+    }
     return new SourceEntry(
         file,
         Json.getString(item, "id") + "/" + key,
@@ -65,22 +79,10 @@ record StacAssets(SourceStores stores, @Nullable String assetKey, Predicate<Stri
         new SourceEntry.StacAsset(
             findItemLocation(document, isOwnDocument, item),
             key,
-            parseBands(bands, file),
+            packings,
             collectionFailure,
-            bands.listBandNames()));
-  }
-
-  /** Invalid fields do not fail a NetCDF or HDF5 file, to which they would not apply. */
-  private static List<SourceEntry.Band> parseBands(StacBands bands, SourceFile file) {
-    try {
-      return bands.parseBands();
-    } catch (KelvinException failure) {
-      if (Stream.of(Json.getString(bands.asset(), "type", ""), file.getName())
-          .noneMatch(CONTAINER.asPredicate())) {
-        throw failure;
-      }
-      return List.of();
-    }
+            bands.listBandNames(),
+            itemBandCount));
   }
 
   /** A query may hold credentials, and without it the URL may name other items. */

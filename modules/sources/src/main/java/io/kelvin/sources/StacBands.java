@@ -2,10 +2,14 @@ package io.kelvin.sources;
 
 import io.kelvin.core.Json;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -14,9 +18,13 @@ import org.jspecify.annotations.Nullable;
  * properties and the collection's definition of the asset; in each, from the band first.
  *
  * @param definition the asset's entry in the collection's {@code item_assets}
+ * @param allAssets the item's assets
  */
 record StacBands(
-    Map<String, Object> asset, Map<String, Object> properties, Map<String, Object> definition) {
+    Map<String, Object> asset,
+    Map<String, Object> properties,
+    Map<String, Object> definition,
+    Collection<Object> allAssets) {
   private static final String SCALE = "raster:scale";
   private static final String OFFSET = "raster:offset";
 
@@ -27,10 +35,57 @@ record StacBands(
       List.of("earthsearch:boa_offset_applied", "sentinel:boa_offset_applied");
 
   List<SourceEntry.Band> parseBands() {
+    return parseBands(listInheritedBands());
+  }
+
+  /** Returns the number of the item's bands if the packing depends on them, and otherwise 0. */
+  int countInheritedBands() {
+    return collectPackings(parseBands()).equals(collectPackings(parseBands(List.of())))
+        ? 0
+        : listInheritedBands().size();
+  }
+
+  private static Set<List<@Nullable Object>> collectPackings(List<SourceEntry.Band> bands) {
+    return bands.stream()
+        .map(
+            band ->
+                Arrays.<@Nullable Object>asList(band.scale(), band.offset(), band.nodataValues()))
+        .collect(Collectors.toSet());
+  }
+
+  /** Returns why the scaling of the collection's bands cannot be assigned to the asset's. */
+  @Nullable String findDefinitionMismatch() {
+    int assetBandCount = listBands(asset).size();
+    List<Map<String, Object>> definedBands = listBands(definition);
+    return assetBandCount > 0
+            && assetBandCount != definedBands.size()
+            && definedBands.stream().anyMatch(StacBands::hasScaling)
+        ? "it lists %d band(s) for the asset, but the item lists %d"
+            .formatted(definedBands.size(), assetBandCount)
+        : null;
+  }
+
+  /** The item's list counts unless the asset has its own, or it repeats those of other assets. */
+  private List<Map<String, Object>> listInheritedBands() {
+    if (!listBands(asset).isEmpty()) {
+      return List.of();
+    }
+    List<Map<String, Object>> itemBands = listBands(properties);
+    return itemBands.stream().allMatch(this::isListedByAsset) ? List.of() : itemBands;
+  }
+
+  private boolean isListedByAsset(Map<String, Object> band) {
+    return allAssets.stream()
+        .anyMatch(other -> listBands(Json.asObject(other, "assets")).contains(band));
+  }
+
+  private static boolean hasScaling(Map<String, Object> fields) {
+    return fields.get(SCALE) != null || fields.get(OFFSET) != null;
+  }
+
+  private List<SourceEntry.Band> parseBands(List<Map<String, Object>> itemBands) {
     List<Map<String, Object>> assetBands = listBands(asset);
     List<Map<String, Object>> definedBands = listBands(definition);
-    // The item's list may be that of other assets, so it counts only if this one has none.
-    List<Map<String, Object>> itemBands = assetBands.isEmpty() ? listBands(properties) : List.of();
     int bandCount =
         Stream.of(assetBands, definedBands, itemBands)
             .mapToInt(List::size)
@@ -112,7 +167,7 @@ record StacBands(
 
   private static SourceEntry.Band parseBand(
       Map<String, Object> itemFields, Map<String, Object> collectionFields) {
-    boolean isScaledByItem = itemFields.get(SCALE) != null || itemFields.get(OFFSET) != null;
+    boolean isScaledByItem = hasScaling(itemFields);
     Map<String, Object> fields = mergeFields(List.of(itemFields, collectionFields));
     // The collection's offset belongs to its own scale, and not to another one of the item.
     boolean isContradicted =
@@ -135,6 +190,7 @@ record StacBands(
         parseNodata(fields),
         dataType == null || dataType.equals("other") ? null : Json.asString(dataType, "data_type"),
         !isScaledByItem && (scale != null || offset != null),
+        parseNodata(itemFields).isEmpty() && !parseNodata(fields).isEmpty(),
         fields.get("unit") instanceof String unit ? unit : "");
   }
 

@@ -6,36 +6,58 @@ import io.kelvin.core.KelvinException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Fetches the {@code item_assets} of each collection that items link to, once. */
 final class StacCollections {
+  /** The {@code id} and the {@code item_assets} of a collection. */
+  record Collection(@Nullable String id, Map<String, Object> definitions) {}
+
   private final SourceStores stores;
-  private final Map<String, Map<String, Object>> definitionsByLocation = new HashMap<>();
+  private final Map<String, Optional<Map<String, Object>>> definitionsByLocation = new HashMap<>();
   private final Map<String, KelvinException> failuresByLocation = new HashMap<>();
 
   StacCollections(SourceStores stores) {
     this.stores = stores;
   }
 
-  /** Records {@code collection}, the content of {@code file}, and returns its definitions. */
-  Map<String, Object> addCollection(SourceFile file, Map<String, Object> collection) {
+  /** Records {@code collection}, the content of {@code file}. */
+  Collection addCollection(SourceFile file, Map<String, Object> collection) {
     Map<String, Object> definitions = StacAssets.findObject(collection, "item_assets");
-    definitionsByLocation.put(file.getIdentity(), definitions);
-    return definitions;
+    definitionsByLocation.put(file.getIdentity(), Optional.of(definitions));
+    return new Collection(collection.get("id") instanceof String id ? id : null, definitions);
   }
 
-  /** Returns none if {@code item} links to no collection that exists. Throws if that is unknown. */
-  Map<String, Object> findDefinitions(SourceFile document, Map<String, Object> item) {
+  /**
+   * Returns the definitions of the collection that {@code item} names by its id or its link. Throws
+   * if they are unknown.
+   *
+   * @param parent the nearest collection above the item, which counts unless it names another one
+   */
+  Map<String, Object> findDefinitions(
+      SourceFile document, Map<String, Object> item, @Nullable Collection parent) {
+    Object id = item.get("collection");
+    if (parent != null && id != null && id.equals(parent.id)) {
+      return parent.definitions;
+    }
+    return fetchLinkedDefinitions(document, item)
+        .orElse(parent != null && id == null ? parent.definitions : Map.of());
+  }
+
+  /** Returns none if {@code item} links to no collection that exists. */
+  private Optional<Map<String, Object>> fetchLinkedDefinitions(
+      SourceFile document, Map<String, Object> item) {
     List<Map<String, Object>> links = StacReader.listLinks(item, "collection");
     if (links.isEmpty()) {
-      return Map.of();
+      return Optional.empty();
     }
     SourceFile file =
         stores.resolveLink(
             document, Json.getString(links.getFirst(), "href"), HttpStore.LinkOptions.NONE);
     String location = file.getIdentity();
     if (!definitionsByLocation.containsKey(location)) {
-      definitionsByLocation.put(location, Map.of());
+      definitionsByLocation.put(location, Optional.empty());
       try {
         addCollection(file, StacReader.fetchDocument(file));
       } catch (KelvinException failure) {
@@ -48,6 +70,6 @@ final class StacCollections {
     if (failure != null) {
       throw failure;
     }
-    return definitionsByLocation.getOrDefault(location, Map.of());
+    return definitionsByLocation.getOrDefault(location, Optional.empty());
   }
 }

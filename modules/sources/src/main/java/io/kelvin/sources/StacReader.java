@@ -31,13 +31,13 @@ public final class StacReader {
   /**
    * A document to read, with the JSON and the headers of its request.
    *
-   * @param definitions the {@code item_assets} of the collection above it, if there is one
+   * @param collection the nearest one above it
    */
   private record Link(
       SourceFile file,
       @Nullable Map<String, Object> body,
       Map<String, String> headers,
-      @Nullable Map<String, Object> definitions,
+      StacCollections.@Nullable Collection collection,
       PageChain chain) {
     UUID hashRequest() {
       String key =
@@ -230,7 +230,7 @@ public final class StacReader {
     headers.keySet().removeIf(name -> name.matches("(?i)content-length|transfer-encoding|host"));
     var options = new HttpStore.LinkOptions(body == null ? null : Json.write(body), headers);
     SourceFile file = stores.resolveLink(origin.file, Json.getString(link, "href"), options);
-    return new Link(file, body, headers, origin.definitions, chain);
+    return new Link(file, body, headers, origin.collection, chain);
   }
 
   private static String formatHeader(String name, Object value) {
@@ -253,10 +253,7 @@ public final class StacReader {
               link.file,
               isOwnDocument,
               item,
-              () ->
-                  link.definitions != null
-                      ? link.definitions
-                      : collections.findDefinitions(link.file, item));
+              () -> collections.findDefinitions(link.file, item, link.collection));
     } catch (KelvinException failure) {
       listener.addFailure(
           item.get("id") instanceof String id ? id : link.file.getLocation(), failure);

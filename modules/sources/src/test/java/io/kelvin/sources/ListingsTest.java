@@ -185,7 +185,7 @@ class ListingsTest implements SourceListener {
     server.setText("/item", formatItem("a", assetFields, properties, ""));
     readStac(server.getUrl() + "/item");
     assertEquals(
-        List.of(new SourceEntry.Band(scale, offset, List.of(nodata), null, false, "")),
+        List.of(new SourceEntry.Band(scale, offset, List.of(nodata), null, false, false, "")),
         getAsset().bands());
   }
 
@@ -202,13 +202,13 @@ class ListingsTest implements SourceListener {
         """);
     readStac(server.getUrl() + root);
     assertEquals(
-        List.of(new SourceEntry.Band(2.0, null, List.of(7.0), "uint16", true, "")),
+        List.of(new SourceEntry.Band(2.0, null, List.of(7.0), "uint16", true, false, "")),
         getAsset().bands());
   }
 
   @Test
   void takesNothingFromBandsOfOtherAssets() {
-    var doubled = List.of(new SourceEntry.Band(2.0, null, List.of(), null, false, "K"));
+    var doubled = List.of(new SourceEntry.Band(2.0, null, List.of(), null, false, false, "K"));
     String collectionLink = "{'rel': 'collection', 'href': 'collection'}";
     server.setText(
         "/collection", "{'item_assets': {'red': {'raster:scale': 3, 'raster:offset': 1}}}");
@@ -226,6 +226,63 @@ class ListingsTest implements SourceListener {
       readStac(server.getUrl() + "/item");
       assertEquals(doubled, getAsset().bands(), item);
     }
+  }
+
+  @Test
+  void ignoresBandsOfItemThatOtherAssetsList() {
+    String bands = "'bands': [{'name': 'nir', 'raster:scale': 2, 'nodata': 0}]";
+    server.setText(
+        "/item",
+        formatItem("a", "'roles': ['data']}, 'nir': {'roles': ['visual'], " + bands, bands, ""));
+    readStac(server.getUrl() + "/item");
+    assertEquals(
+        List.of(new SourceEntry.Band(null, null, List.of(), null, false, false, "")),
+        getAsset().bands());
+    assertEquals(0, getAsset().itemBandCount());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"raster:scale, 2", "eo:center_wavelength, 0"})
+  void countsBandsOfItemOnlyIfTheyStatePacking(String field, int expectedCount) {
+    server.setText(
+        "/item",
+        formatItem("a", "", "'bands': [{'%s': 2}, {'%s': 2}]".formatted(field, field), ""));
+    readStac(server.getUrl() + "/item");
+    assertEquals(expectedCount, getAsset().itemBandCount());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"own, own, 2", ", own, 2", "own, absent, ", "selection, absent, 3", ", absent, 3"})
+  void takesDefinitionFromCollectionThatItemNames(
+      @Nullable String id, String href, @Nullable Double expectedScale) {
+    String item = formatItem("a", "", "", "{'rel': 'collection', 'href': '%s'}".formatted(href));
+    server.setText(
+        "/item", id == null ? item : "{'collection': '" + id + "', " + item.substring(1));
+    server.setText("/own", "{'id': 'own', 'item_assets': {'red': {'raster:scale': 2}}}");
+    server.setText(
+        "/selection",
+        """
+        {'type': 'Collection', 'id': 'selection', 'links': [{'rel': 'item', 'href': 'item'}],
+         'item_assets': {'red': {'raster:scale': 3}}}
+        """);
+    readStac(server.getUrl() + "/selection");
+    assertEquals(expectedScale, getAsset().bands().getFirst().scale());
+  }
+
+  @Test
+  void reportsCollectionThatScalesAnotherNumberOfBands() {
+    server.setText(
+        "/item",
+        formatItem(
+            "a",
+            "'raster:bands': [{'nodata': 0}]",
+            "",
+            "{'rel': 'collection', 'href': 'collection'}"));
+    server.setText(
+        "/collection", "{'item_assets': {'red': {'raster:bands': [{'scale': 2}, {'scale': 3}]}}}");
+    readStac(server.getUrl() + "/item");
+    assertEquals(
+        "it lists 2 band(s) for the asset, but the item lists 1", getAsset().collectionFailure());
   }
 
   @ParameterizedTest

@@ -81,7 +81,8 @@ public record FileOpener(
   }
 
   LayoutRequest createRequest() {
-    return new LayoutRequest(flags, layoutFile, getSavedLayouts(), statements, commandWords);
+    return new LayoutRequest(
+        flags, layoutFile, getSavedLayouts(), statements, savesLayouts, commandWords);
   }
 
   /** Returns everything but the file's bytes that decides how it is read, as JSON values. */

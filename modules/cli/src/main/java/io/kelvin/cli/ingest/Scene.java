@@ -94,6 +94,7 @@ record Scene(List<Member> members) {
             List.of(band.fillValue()),
             band.dataType(),
             true,
+            true,
             "");
     // GDAL's copy of a scaling must not apply to flags, and the product's replaces it otherwise.
     Layout layout = Layout.fromOptions(options).withCopiedScaling("ignore");

@@ -55,10 +55,12 @@ public record SourceOptions(
                         band.nodataValues(),
                         band.dataType(),
                         band.isScaledByCollection(),
+                        band.isFillFromCollection(),
                         band.units()))
             .toList(),
         asset.collectionFailure(),
         List.of("--stac=" + asset.itemLocation(), "--asset=" + asset.key()),
-        asset.bandNames());
+        asset.bandNames(),
+        asset.itemBandCount());
   }
 }

@@ -15,7 +15,7 @@ class FileOpenerTest {
       new Statements(
           Statements.Origin.STAC,
           "2026-01-01",
-          List.of(new Statements.Band(2.0, null, List.of(0.0), "uint16", false, "K")),
+          List.of(new Statements.Band(2.0, null, List.of(0.0), "uint16", false, false, "K")),
           null,
           List.of());
 

@@ -50,7 +50,8 @@ public final class LayoutResolver {
   public Resolution resolve() {
     KelvinException firstRefusal = null;
     for (Layout saved : request.findSavedLayouts(traits)) {
-      if (suits(saved, addSourceTime(userOptions, saved)) && hasSameDeclarations(saved)) {
+      if (suits(saved, addSourceTime(userOptions)) && hasSameDeclarations(saved)) {
+        request.checkFillValuesAreReplaceable(saved, keys);
         try {
           return resolve(saved);
         } catch (KelvinException refusal) {
@@ -71,7 +72,8 @@ public final class LayoutResolver {
   private void checkNoPackingIsLost(Layout saved) {
     IngestOptions flags = userOptions.options();
     IngestOptions packing =
-        saved
+        request
+            .removeReplacedFillValues(saved, keys)
             .options()
             .selectOmittedPacking(
                 flags, keys, key -> key.equals(IngestOptions.ALL_VARIABLES) || traits.hasPath(key));
@@ -91,7 +93,7 @@ public final class LayoutResolver {
   /** Returns whether {@code saved} replaces only declarations that it was saved for. */
   private boolean hasSameDeclarations(Layout saved) {
     IngestOptions flags = userOptions.options();
-    IngestOptions options = request.mergeLayers(saved, keys).options();
+    IngestOptions options = addSourceTime(request.mergeLayers(saved, keys)).options();
     try {
       CfFile file = new CfFile(container, fileName, options);
       Set<String> replaced = ReplacedDeclarations.listDeclarations(file, options);
@@ -106,7 +108,8 @@ public final class LayoutResolver {
   }
 
   private Resolution resolve(Layout saved) {
-    Layout stated = addSourceTime(request.mergeLayers(saved, keys), saved);
+    Layout merged = request.mergeLayers(saved, keys);
+    Layout stated = addSourceTime(merged);
     Layout layout = addProfile(stated);
     CfFile file = new CfFile(container, fileName, layout.options());
     Choice<Layout> positions = choosePosition(file, layout);
@@ -117,7 +120,7 @@ public final class LayoutResolver {
     Layout positioned = positions.candidates().getFirst().withDefaults(stated);
     Layout located = addProfile(positioned);
     Readings readings = new Readings(file, located, Profile.hasMidnightReference(traits));
-    Choice<Layout> times = readings.chooseTime(stated, addSourceTime(userOptions, saved));
+    Choice<Layout> times = readings.chooseTime(stated, addSourceTime(userOptions));
     if (!times.isSettled()) {
       throw createRefusal(stated, times);
     }
@@ -127,16 +130,14 @@ public final class LayoutResolver {
         && TimeExpression.parse(complete.options().time()).hasStart()) {
       GdalSeries.checkStart(file.getCatalog().getFileAttributes(), fileName, request);
     }
-    return Resolution.create(complete, stated, Layout.NETCDF, readings.listAlternatives(stated))
+    return Resolution.create(complete, merged, Layout.NETCDF, readings.listAlternatives(stated))
         .withSources(request.listSources(saved, traits, profile -> suits(profile, positioned)));
   }
 
-  /** Where no higher layer has a time, the source's overrides every alternative, as a flag does. */
-  private Layout addSourceTime(Layout layout, Layout saved) {
-    return layout.options().time() == null && saved.options().time() == null
-        ? layout.withOptions(
-            layout.options().withTime(request.statements().findTime(Layout.NETCDF)))
-        : layout;
+  /** The source's time overrides a saved one and every alternative, as a flag does. */
+  private Layout addSourceTime(Layout layout) {
+    String time = request.findSourceTime(Layout.NETCDF);
+    return time == null ? layout : layout.withOptions(layout.options().withTime(time));
   }
 
   private Layout addProfile(Layout stated) {
@@ -324,8 +325,7 @@ public final class LayoutResolver {
       }
       Choice<Layout> times =
           new Readings(file, layout, Profile.hasMidnightReference(traits))
-              .chooseTime(
-                  extended, selection.withDefaults(addSourceTime(userOptions, Layout.EMPTY)));
+              .chooseTime(extended, selection.withDefaults(addSourceTime(userOptions)));
       if (times.isSettled()) {
         Layout complete = times.candidates().getFirst().withDefaults(layout);
         candidates.add(

@@ -42,6 +42,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -69,6 +70,7 @@ public final class GeoTiffPlan implements TilePlan {
   private final GdalMetadata metadata;
   private final StatedPacking statedPacking;
   private final FileTime time;
+  private final boolean hasSourceTime;
   private final List<Band> bands = new ArrayList<>();
   private final SequencedMap<Band, CopiedScaling> unsettledScalings = new LinkedHashMap<>();
   private final Set<String> alternatives = new TreeSet<>();
@@ -77,9 +79,11 @@ public final class GeoTiffPlan implements TilePlan {
   private final Set<String> flagAlternatives = new TreeSet<>();
 
   private final List<Skipped> skipped = new ArrayList<>();
-  private final List<String> warnings = new ArrayList<>();
+  private final Set<String> warnings = new LinkedHashSet<>();
 
-  public GeoTiffPlan(InputFile file, Path path, Layout layout, LayoutRequest request) {
+  /** {@code saved} is the saved layout that {@code layout} includes, or the empty one. */
+  public GeoTiffPlan(
+      InputFile file, Path path, Layout layout, Layout saved, LayoutRequest request) {
     IngestOptions options = layout.options();
     granuleKey = layout.granuleKey();
     statedNames = request.statements().bandNames();
@@ -119,8 +123,10 @@ public final class GeoTiffPlan implements TilePlan {
     metadata = new GdalMetadata(image, auxiliaryXml);
     masks = new PixelMasks(directories, image, raster, metadata, sidecars);
     statedPacking = new StatedPacking(request, metadata, raster.type, raster.bandCount);
-    selectBands(layout, request);
-    layout = addSourceTime(layout, request.statements());
+    selectBands(layout, saved, request);
+    String sourceTime = findSourceTime(layout, request);
+    hasSourceTime = sourceTime != null;
+    layout = hasSourceTime ? layout.withOptions(options.withTime(sourceTime)) : layout;
     RasterTime times =
         new RasterTime(
             image,
@@ -139,13 +145,13 @@ public final class GeoTiffPlan implements TilePlan {
   }
 
   /** A STAC item's one time cannot be that of bands which state different times. */
-  private Layout addSourceTime(Layout layout, Statements statements) {
-    String sourceTime = statements.findTime(Layout.GEOTIFF);
-    return sourceTime == null
-            || layout.options().time() != null
-            || (statements.origin() == Statements.Origin.STAC && hasSeveralBandTimes(layout))
-        ? layout
-        : layout.withOptions(layout.options().withTime(sourceTime));
+  private @Nullable String findSourceTime(Layout layout, LayoutRequest request) {
+    String sourceTime = request.findSourceTime(Layout.GEOTIFF);
+    return sourceTime != null
+            && request.statements().origin() == Statements.Origin.STAC
+            && hasSeveralBandTimes(layout)
+        ? null
+        : sourceTime;
   }
 
   private boolean hasSeveralBandTimes(Layout layout) {
@@ -220,26 +226,47 @@ public final class GeoTiffPlan implements TilePlan {
         .toArray();
   }
 
-  private void selectBands(Layout layout, LayoutRequest request) {
+  private void selectBands(Layout layout, Layout saved, LayoutRequest request) {
     IngestOptions options = layout.options();
     List<String> names =
         IntStream.rangeClosed(1, raster.bandCount).mapToObj(number -> "band_" + number).toList();
     options.variables().forEach(name -> checkBandName("--variables", name, names));
     Overrides overrides = new Overrides(options, (flag, name) -> checkBandName(flag, name, names));
     Overrides flags = new Overrides(request.options().options(), (_, name) -> name);
+    // Such a scale was chosen against no statement, and release 0.6.0 may have copied it from one.
+    boolean isSavedScaleDefault =
+        request.options().options().scales().isEmpty()
+            && removeSourceOverrides(saved).equals(saved);
     for (int index = 0; index < names.size(); index++) {
       String name = names.get(index);
       if (options.variables().isEmpty() || options.variables().contains(name)) {
         IngestOptions.Scale scale = overrides.findScale(name, false);
+        boolean isStatedScaleFirst = false;
         if (scale != null) {
           Set<String> target =
               flags.findScale(name, false) == null ? alternatives : flagAlternatives;
           findReplacedScaling(index).ifPresent(target::add);
-          statedPacking.findReplacedScaling(index, scale).ifPresent(target::add);
+          Optional<String> statement = statedPacking.findReplacedScaling(index, scale);
+          if (statement.isPresent() && isSavedScaleDefault) {
+            isStatedScaleFirst = !statedPacking.isChosenByName(index);
+            warnings.add(
+                "the saved layout's %s for %s differ from the %s; the %s apply; give --scale with --save-layout to choose"
+                    .formatted(
+                        StatedPacking.formatScale(scale),
+                        name,
+                        statement.get(),
+                        isStatedScaleFirst ? "source's" : "saved values"));
+          } else {
+            statement.ifPresent(target::add);
+          }
         }
+        IngestOptions stated =
+            statedPacking.createLayer(
+                index, name, scale != null && !isStatedScaleFirst, warnings::add);
         IngestOptions merged =
-            options.withDefaults(
-                statedPacking.createLayer(index, name, scale != null), VariableKeys.LITERAL);
+            isStatedScaleFirst
+                ? stated.withDefaults(options, VariableKeys.LITERAL)
+                : options.withDefaults(stated, VariableKeys.LITERAL);
         bands.add(
             createBand(
                 index, name, new Overrides(merged, (_, key) -> key), layout.copiedScaling()));
@@ -288,8 +315,11 @@ public final class GeoTiffPlan implements TilePlan {
 
   /** Returns whether {@code saved}, which this plan applies, was saved for files like this one. */
   public boolean isSettledBy(Layout saved) {
+    Layout required =
+        removeSourceOverrides(saved)
+            .withoutOverrides(text -> hasSourceTime && RasterTime.ALTERNATIVES.contains(text));
     return saved.overrides().containsAll(alternatives)
-        && getAlternatives().containsAll(removeSourceOverrides(saved).overrides());
+        && getAlternatives().containsAll(required.overrides());
   }
 
   /** Returns {@code layout} without the statements of sources that its scales replace. */
@@ -304,7 +334,8 @@ public final class GeoTiffPlan implements TilePlan {
   public void checkNoPackingIsLost(Layout saved, LayoutRequest request) {
     IngestOptions options = request.options().options();
     IngestOptions packing =
-        saved
+        request
+            .removeReplacedFillValues(saved, VariableKeys.LITERAL)
             .options()
             .selectOmittedPacking(options, VariableKeys.LITERAL, key -> !findBands(key).isEmpty());
     Map<String, IngestOptions.Scale> scales = new HashMap<>(packing.scales());

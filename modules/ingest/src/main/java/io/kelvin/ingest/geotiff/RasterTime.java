@@ -20,6 +20,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The one time of the selected bands of a GeoTIFF, by its layout or its declarations. */
 final class RasterTime {
+  private static final String BAND_TIME = "band_time";
+
+  /** What {@link #listAlternatives} can return. */
+  static final List<String> ALTERNATIVES = List.of(TimeExpression.START, BAND_TIME);
+
   private static final int DATE_TIME_TAG = 306;
 
   private final GdalMetadata metadata;
@@ -147,7 +152,7 @@ final class RasterTime {
                   : time)
           .ifPresent(_ -> alternatives.add(TimeExpression.START));
       if (bands.stream().anyMatch(bandTimes::hasTimeItem)) {
-        alternatives.add("band_time");
+        alternatives.add(BAND_TIME);
       }
     }
     return alternatives;

@@ -14,6 +14,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Checks the packing that {@link Statements} give a GeoTIFF against its type and own scaling. */
@@ -31,11 +32,12 @@ record StatedPacking(LayoutRequest request, GdalMetadata metadata, PackedType ty
    *
    * @param hasHigherScale whether a flag or a layout scales the band
    */
-  IngestOptions createLayer(int index, String name, boolean hasHigherScale) {
+  IngestOptions createLayer(
+      int index, String name, boolean hasHigherScale, Consumer<String> warnings) {
     Statements.Band band = findBand(index).orElse(null);
     Scale stated = band == null ? null : findScale(band, index);
     if (stated == null && !hasHigherScale && !metadata.hasOwnScaling(index)) {
-      checkLookup();
+      checkLookup(warnings);
     }
     if (band == null) {
       return IngestOptions.DEFAULTS;
@@ -44,7 +46,7 @@ record StatedPacking(LayoutRequest request, GdalMetadata metadata, PackedType ty
       return createOptions(name, band, stated);
     }
     if (band.isChosenByName() && metadata.hasOwnScaling(index)) {
-      return IngestOptions.DEFAULTS; // The file was repacked, so the fill value is stale too.
+      return isFillReplaced(band, index) ? IngestOptions.DEFAULTS : createOptions(name, band, null);
     }
     Optional<String> problem = findContradiction(band, stated, index);
     if (problem.isEmpty()) {
@@ -54,6 +56,22 @@ record StatedPacking(LayoutRequest request, GdalMetadata metadata, PackedType ty
       throw createRefusal(name, stated, getOwnScale(index), problem.get());
     }
     return createOptions(name, band, null);
+  }
+
+  /** Another scaling alone does not show that the stored values changed. */
+  private boolean isFillReplaced(Statements.Band band, int index) {
+    return band.isFillChosenByName()
+        && metadata.hasNodata(index)
+        && !getTypeName().equals(band.dataType());
+  }
+
+  private String getTypeName() {
+    return type.name().toLowerCase(Locale.ROOT);
+  }
+
+  /** Returns whether the stated scaling of a band is that of all files with this name or key. */
+  boolean isChosenByName(int index) {
+    return findBand(index).filter(Statements.Band::isChosenByName).isPresent();
   }
 
   /** Returns the override for a stated scaling that differs from the user's {@code scale}. */
@@ -71,6 +89,10 @@ record StatedPacking(LayoutRequest request, GdalMetadata metadata, PackedType ty
 
   private Optional<Statements.Band> findBand(int index) {
     List<Statements.Band> bands = request.statements().bands();
+    int itemBandCount = request.statements().itemBandCount();
+    if (itemBandCount != 0 && itemBandCount != bandCount) {
+      throw createBandCountError(itemBandCount);
+    }
     if (bands.size() == 1 || (bands.size() > bandCount && bands.stream().distinct().count() == 1)) {
       return Optional.of(bands.getFirst());
     }
@@ -81,11 +103,15 @@ record StatedPacking(LayoutRequest request, GdalMetadata metadata, PackedType ty
                     band.scale() != null
                         || band.offset() != null
                         || !band.fillValues().isEmpty())) {
-      throw Failures.createInvalid(
-          "the STAC item states the packing of %d bands, but the file has %d; ingest it without --stac"
-              .formatted(bands.size(), bandCount));
+      throw createBandCountError(bands.size());
     }
     return bands.stream().skip(index).findFirst();
+  }
+
+  private KelvinException createBandCountError(int statedCount) {
+    return Failures.createInvalid(
+        "the STAC item states the packing of %d bands, but the file has %d; ingest it without --stac"
+            .formatted(statedCount, bandCount));
   }
 
   /** The file supplies the factor or the offset that {@code band} omits. */
@@ -105,7 +131,7 @@ record StatedPacking(LayoutRequest request, GdalMetadata metadata, PackedType ty
 
   /** Returns the evidence that the file has other values than {@code band} describes. */
   private Optional<String> findContradiction(Statements.Band band, Scale stated, int index) {
-    String typeName = type.name().toLowerCase(Locale.ROOT);
+    String typeName = getTypeName();
     if (band.dataType() == null ? type.isFloatingPoint() : !typeName.equals(band.dataType())) {
       return Optional.of(
           "its values are %s%s, and so may be unpacked already"
@@ -138,13 +164,18 @@ record StatedPacking(LayoutRequest request, GdalMetadata metadata, PackedType ty
         false);
   }
 
-  private void checkLookup() {
+  /** Floating-point values are taken as unpacked unless a statement for their type scales them. */
+  private void checkLookup(Consumer<String> warnings) {
     String failure = request.statements().lookupFailure();
-    if (failure != null) {
-      throw Failures.createInvalid(
-          "its STAC collection may state its scaling, but cannot be read (%s); give --scale, such as --scale 1"
-              .formatted(failure));
+    if (failure == null) {
+      return;
     }
+    String problem =
+        "its STAC collection may state its scaling, but cannot be used (%s)".formatted(failure);
+    if (!type.isFloatingPoint()) {
+      throw Failures.createInvalid(problem + "; give --scale, such as --scale 1");
+    }
+    warnings.accept(problem + "; its floating-point values are read unscaled");
   }
 
   private KelvinException createRefusal(String name, Scale stated, Scale own, String evidence) {
@@ -168,7 +199,7 @@ record StatedPacking(LayoutRequest request, GdalMetadata metadata, PackedType ty
         Layout.fromOptions(IngestOptions.DEFAULTS.withScales(Map.of(name, scale))), effect);
   }
 
-  private static String formatScale(Scale scale) {
+  static String formatScale(Scale scale) {
     return "scale=%s and offset=%s".formatted(scale.factor(), scale.offset());
   }
 

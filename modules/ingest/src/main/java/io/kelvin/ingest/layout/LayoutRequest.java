@@ -10,13 +10,16 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a caller states about the file that it reads. Each part of the layout, and the packing of
  * each variable, comes from the first layer that has it: the flags, the layout file, a saved
- * layout, the statements, a profile, and the file's declarations. Fill values add up.
+ * layout, the statements, a profile, and the file's declarations. Fill values add up, and a stated
+ * time precedes a saved one.
  *
  * @param savedLayouts the dataset's layouts, the oldest first
+ * @param savesLayout whether the command has {@code --save-layout}
  * @param commandWords the start of the command that a refusal prints
  */
 public record LayoutRequest(
@@ -24,11 +27,12 @@ public record LayoutRequest(
     Layout layoutFile,
     List<Layout> savedLayouts,
     Statements statements,
+    boolean savesLayout,
     List<String> commandWords) {
   public static final int MAX_PRINTED_CANDIDATE_COUNT = 12;
 
   public LayoutRequest(Layout flags, List<Layout> savedLayouts, List<String> commandWords) {
-    this(flags, Layout.EMPTY, savedLayouts, Statements.NONE, commandWords);
+    this(flags, Layout.EMPTY, savedLayouts, Statements.NONE, false, commandWords);
   }
 
   /** Returns the flags over the layout file. The packing needs {@link #mergeLayers}. */
@@ -38,7 +42,39 @@ public record LayoutRequest(
 
   /** Merges the layers that {@code --save-layout} stores, for the file of {@code keys}. */
   public Layout mergeLayers(Layout saved, VariableKeys keys) {
-    return flags.withDefaults(layoutFile, keys).withDefaults(saved, keys);
+    return flags
+        .withDefaults(layoutFile, keys)
+        .withDefaults(removeReplacedFillValues(saved, keys), keys);
+  }
+
+  /**
+   * With {@code --save-layout}, the options' fill values replace those saved for their variable.
+   */
+  public Layout removeReplacedFillValues(Layout saved, VariableKeys keys) {
+    return savesLayout
+        ? saved.withOptions(saved.options().withoutFillValuesOf(options().options(), keys))
+        : saved;
+  }
+
+  /** Throws if one variable would replace a saved fill value of all, which no layout can state. */
+  public void checkFillValuesAreReplaceable(Layout saved, VariableKeys keys) {
+    if (savesLayout) {
+      options()
+          .options()
+          .findKeyReplacingSharedFillValue(saved.options(), keys)
+          .ifPresent(
+              key -> {
+                throw Failures.createInvalid(
+                    "--save-layout cannot replace the saved fill values %s of all variables for %s alone; repeat them with --fill to keep them, or add --fill nan to remove them"
+                        .formatted(
+                            saved.options().fillValues().get(IngestOptions.ALL_VARIABLES), key));
+              });
+    }
+  }
+
+  /** Returns the source's time for a file of {@code format}, unless the options have a time. */
+  public @Nullable String findSourceTime(String format) {
+    return options().options().time() == null ? statements.findTime(format) : null;
   }
 
   public static LayoutRequest fromOptions(IngestOptions options) {
@@ -53,7 +89,7 @@ public record LayoutRequest(
         statements.sourceWords().isEmpty()
             ? List.of(path.startsWith("-") ? "./" + path : path)
             : statements.sourceWords());
-    return new LayoutRequest(flags, layoutFile, savedLayouts, statements, words);
+    return new LayoutRequest(flags, layoutFile, savedLayouts, statements, savesLayout, words);
   }
 
   /** Returns the saved layouts whose format and variables {@code file} has, the newest first. */

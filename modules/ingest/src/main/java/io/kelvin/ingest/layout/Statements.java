@@ -8,9 +8,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param time an ISO 8601 instant for all readings
  * @param bands the packing of a GeoTIFF, in the order of its bands; a single entry is for them all
- * @param lookupFailure why further statements about the scaling could not be read
+ * @param lookupFailure why further statements about the scaling cannot be used
  * @param sourceWords the flags that name the file together with its statements, if there are such
  * @param bandNames in the file's order; empty where none is stated
+ * @param itemBandCount the number of bands that the file must have for {@code bands}, or 0 for any
  */
 public record Statements(
     Origin origin,
@@ -18,7 +19,8 @@ public record Statements(
     List<Band> bands,
     @Nullable String lookupFailure,
     List<String> sourceWords,
-    List<String> bandNames) {
+    List<String> bandNames,
+    int itemBandCount) {
   public static final Statements NONE = ofManifest(null);
 
   /** Only a manifest's statements apply to other formats than GeoTIFF. */
@@ -33,6 +35,7 @@ public record Statements(
    *
    * @param dataType of the packed values, such as {@code uint16}
    * @param isChosenByName whether the scaling is that of all files with this name or asset key
+   * @param isFillChosenByName likewise for {@code fillValues}
    * @param units empty if none are stated
    */
   public record Band(
@@ -41,6 +44,7 @@ public record Statements(
       List<Double> fillValues,
       @Nullable String dataType,
       boolean isChosenByName,
+      boolean isFillChosenByName,
       String units) {}
 
   public Statements(
@@ -49,7 +53,7 @@ public record Statements(
       List<Band> bands,
       @Nullable String lookupFailure,
       List<String> sourceWords) {
-    this(origin, time, bands, lookupFailure, sourceWords, List.of());
+    this(origin, time, bands, lookupFailure, sourceWords, List.of(), 0);
   }
 
   public static Statements ofManifest(@Nullable String time) {

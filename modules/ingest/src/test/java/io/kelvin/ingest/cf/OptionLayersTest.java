@@ -37,7 +37,7 @@ class OptionLayersTest {
 
   private static LayoutRequest createRequest(
       Layout flags, Layout layoutFile, Layout saved, Statements statements) {
-    return new LayoutRequest(flags, layoutFile, List.of(saved), statements, List.of());
+    return new LayoutRequest(flags, layoutFile, List.of(saved), statements, false, List.of());
   }
 
   /** Each layer spells the keys in its own way. */
@@ -97,12 +97,13 @@ class OptionLayersTest {
     for (int mask = 0; mask < 16; mask++) {
       Layout[] layers = new Layout[3];
       for (int layer = 0; layer < layers.length; layer++) {
+        int rank = layer == 2 ? 3 : layer; // The manifest precedes the saved layout.
         layers[layer] =
-            (mask >> layer & 1) == 0
+            (mask >> rank & 1) == 0
                 ? Layout.EMPTY
-                : Layout.fromJson(Map.of("time", times.get(layer)));
+                : Layout.fromJson(Map.of("time", times.get(rank)));
       }
-      Statements statements = Statements.ofManifest((mask & 8) == 0 ? null : times.get(3));
+      Statements statements = Statements.ofManifest((mask & 4) == 0 ? null : times.get(2));
       assertEquals(
           times.get(Integer.numberOfTrailingZeros(mask | 16)),
           formatTimes(file.read(createRequest(layers[0], layers[1], layers[2], statements)))
@@ -110,9 +111,32 @@ class OptionLayersTest {
     }
   }
 
+  private static TileData readAndSave(Layout saved, String... flags) {
+    return createFile()
+        .read(
+            new LayoutRequest(
+                createLayout(flags),
+                Layout.EMPTY,
+                List.of(saved),
+                Statements.NONE,
+                true,
+                List.of()));
+  }
+
+  @Test
+  void savingReplacesSavedFillValuesOfSameVariable() {
+    TileData tile = readAndSave(createLayout("--fill", "a=1", "--fill", "/b=1"), "--fill", "b=2");
+    assertEquals(Double.NaN, decode(tile, "a")[0]);
+    assertEquals(1, decode(tile, "b")[0]);
+    assertEquals(Double.NaN, decode(tile, "b")[1]);
+    Layout shared = createLayout("--fill", "1");
+    assertRefused(() -> readAndSave(shared, "--fill", "b=2"), "for b alone");
+    assertEquals(1, decode(readAndSave(shared, "--fill", "b=2", "--fill", "nan"), "b")[0]);
+  }
+
   @Test
   void ignoresStacStatements() {
-    var band = new Statements.Band(5.0, null, List.of(1.0), null, false, "");
+    var band = new Statements.Band(5.0, null, List.of(1.0), null, false, false, "");
     var statements =
         new Statements(Statements.Origin.STAC, "2004-01-01", List.of(band), null, List.of());
     TileData tile =

@@ -7,6 +7,7 @@ import static io.kelvin.ingest.Readings.formatTimes;
 import static io.kelvin.ingest.Readings.parseOptions;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.kelvin.format.TileData;
 import io.kelvin.ingest.LayerModel;
@@ -53,7 +54,7 @@ class StatedPackingTest {
   }
 
   private static Statements createScaling(@Nullable Double scale, @Nullable Double offset) {
-    return createStatements(new Band(scale, offset, List.of(), null, false, ""));
+    return createStatements(new Band(scale, offset, List.of(), null, false, false, ""));
   }
 
   private static Layout createLayout(String... flags) {
@@ -61,7 +62,7 @@ class StatedPackingTest {
   }
 
   private static LayoutRequest createRequest(Statements statements, Layout flags, Layout... saved) {
-    return new LayoutRequest(flags, Layout.EMPTY, List.of(saved), statements, List.of());
+    return new LayoutRequest(flags, Layout.EMPTY, List.of(saved), statements, false, List.of());
   }
 
   private static TileData readTile(Path path, LayoutRequest request) {
@@ -99,6 +100,7 @@ class StatedPackingTest {
               createLayout(model.formatFlags(1, "band_1", "band_2")),
               List.of(saveLayout(path, statements, model.formatFlags(2, "band_1", "band_2"))),
               statements,
+              false,
               List.of());
       TileData tile = readTile(path, request);
       for (int index = 0; index < 2; index++) {
@@ -120,12 +122,14 @@ class StatedPackingTest {
         model.listFillValues(SOURCE_LAYER, index),
         null,
         false,
+        false,
         "");
   }
 
   @Test
   void savesNoStatement() throws IOException {
-    Statements statements = createStatements(new Band(2.0, 1.0, List.of(0.0), null, false, ""));
+    Statements statements =
+        createStatements(new Band(2.0, 1.0, List.of(0.0), null, false, false, ""));
     assertEquals(
         Map.of("format", "geotiff", "variables", List.of("band_1")),
         saveLayout(createImage("plain", ""), statements, "--variables", "band_1").toJson());
@@ -160,7 +164,7 @@ class StatedPackingTest {
       double expected)
       throws IOException {
     Statements statements =
-        createStatements(new Band(2.0, 0.0, List.of(), dataType, isChosenByName, ""));
+        createStatements(new Band(2.0, 0.0, List.of(), dataType, isChosenByName, false, ""));
     assertEquals(
         expected,
         readValue(createImage(encoding, xml), statements, createLayout("--variables", "band_1")));
@@ -170,7 +174,8 @@ class StatedPackingTest {
   @CsvSource({"fractional, ", "fractional, uint16", "plain, int64"})
   void refusesScalingOfAnotherType(String encoding, @Nullable String dataType) throws IOException {
     Path path = createImage(encoding, "");
-    Statements statements = createStatements(new Band(2.0, 0.0, List.of(), dataType, false, ""));
+    Statements statements =
+        createStatements(new Band(2.0, 0.0, List.of(), dataType, false, false, ""));
     assertRefused(
         () -> readValue(path, statements, Layout.EMPTY),
         "unpacked already",
@@ -198,6 +203,83 @@ class StatedPackingTest {
     Path path = createImage("plain", "");
     assertRefused(() -> readValue(path, statements, Layout.EMPTY), "HTTP status 403");
     assertEquals(7, readValue(path, statements, createLayout("--scale", "1")));
+  }
+
+  @Test
+  void warnsOfFloatBandWhoseCollectionIsUnreadable() throws IOException {
+    var statements =
+        new Statements(Statements.Origin.STAC, TIME, List.of(), "HTTP status 403", List.of());
+    Path path = createImage("fractional", "");
+    assertEquals(7.5, readValue(path, statements, Layout.EMPTY));
+    assertWarning(path, createRequest(statements, Layout.EMPTY), "HTTP status 403");
+  }
+
+  private static void assertWarning(Path path, LayoutRequest request, String expectedText) {
+    try (TileSource source = TileReader.open(path, request)) {
+      String warnings = source.getDescription().warnings().toString();
+      assertTrue(warnings.contains(expectedText), warnings);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "'', int64, true, NaN",
+    "<NoDataValue>14</NoDataValue>, int64, false, NaN",
+    "<NoDataValue>14</NoDataValue>, int64, true, 21"
+  })
+  void ownScalingKeepsStatedFillValueUnlessFileReplacesIt(
+      String xml, String dataType, boolean isFillChosenByName, double expected) throws IOException {
+    Statements statements =
+        createStatements(new Band(2.0, 0.0, List.of(7.0), dataType, true, isFillChosenByName, ""));
+    assertEquals(
+        expected,
+        readValue(
+            createImage("plain", "<Scale>3</Scale>" + xml),
+            statements,
+            createLayout("--variables", "band_1")));
+  }
+
+  @Test
+  void refusesAnotherNumberOfBandsThanItemHas() throws IOException {
+    Path path = createImage("plain", "");
+    var statements =
+        new Statements(
+            Statements.Origin.STAC,
+            TIME,
+            createScaling(2.0, 0.0).bands(),
+            null,
+            List.of(),
+            List.of(),
+            5);
+    assertRefused(() -> readValue(path, statements, Layout.EMPTY), "packing of 5 bands");
+  }
+
+  /** Release 0.6.0 saved no statement with a scale, and read the file in these ways. */
+  @ParameterizedTest
+  @CsvSource({"false, 21", "true, 14"})
+  void scaleSavedAgainstNoStatementYieldsOnlyToItem(boolean isChosenByName, double expected)
+      throws IOException {
+    Path path = createImage("plain", "");
+    Layout saved = createLayout("--scale", "2");
+    Statements statements =
+        createStatements(new Band(3.0, 0.0, List.of(), null, isChosenByName, false, ""));
+    assertEquals(expected, readValue(path, statements, Layout.EMPTY, saved));
+    assertWarning(path, createRequest(statements, Layout.EMPTY, saved), "source's scale=3.0");
+  }
+
+  @Test
+  void statedTimePrecedesSavedTimeAndKeepsSavedScale() throws IOException {
+    Layout saved =
+        Layout.fromJson(
+            Map.of("time", "2001-01-01", "scale", List.of("2"), "overrides", List.of("band_time")));
+    Path path = createImage("plain", "");
+    for (Statements statements : List.of(createStatements(), Statements.ofManifest(TIME))) {
+      for (Layout layout : List.of(saved, saved.withoutOverrides(_ -> true))) {
+        TileData tile = readTile(path, createRequest(statements, Layout.EMPTY, layout));
+        assertEquals(TIME, formatTimes(tile).getFirst());
+        assertEquals(14, decode(tile, "band_1")[1]);
+      }
+    }
   }
 
   @Test
