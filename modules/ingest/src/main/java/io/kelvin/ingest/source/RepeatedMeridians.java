@@ -1,5 +1,6 @@
 package io.kelvin.ingest.source;
 
+import io.kelvin.core.FootprintColumns;
 import io.kelvin.format.PackedColumn;
 import io.kelvin.format.PackedType;
 import io.kelvin.format.Packing;
@@ -130,7 +131,10 @@ public final class RepeatedMeridians {
       return false;
     }
     for (PackedColumn variable : tile.variables()) {
-      if (!isColumnAxis(variable) && hasOtherValue(variable, original, index)) {
+      // Derived corners are extrapolated at the edges of the array, so those of a halo differ.
+      if (!FootprintColumns.NAMES.contains(variable.name())
+          && !isColumnAxis(variable)
+          && hasOtherValue(variable, original, index)) {
         warnings.accept(
             "the longitudes %s and %s are one meridian, but differ in %s, so the readings of both count"
                 .formatted(lons[original], lons[index], variable.name()));

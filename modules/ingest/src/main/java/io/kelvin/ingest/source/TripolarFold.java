@@ -9,7 +9,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -26,8 +28,11 @@ public final class TripolarFold {
   /** The fold is among these last rows, for every pivot and staggering of NEMO's grids. */
   private static final int MAX_ROW_COUNT = 4;
 
-  /** The indices of a column and its mirror image sum to at most this, modulo the column count. */
-  private static final int MAX_PIVOT = 4;
+  /** The size of the buckets in which the positions of an edge row are looked up. */
+  private static final double BUCKET_DEGREES = 1e-3;
+
+  /** Bounds the comparisons where many cells have one position, such as a fill value. */
+  private static final int MAX_BUCKET_SIZE = 16;
 
   private static final int MIN_COLUMN_COUNT = 6;
 
@@ -151,31 +156,72 @@ public final class TripolarFold {
     return column.strides().row() != 0 && column.strides().column() != 0;
   }
 
-  /** The edge row runs through the row at the depth {@code span} in reverse order. */
-  private record Mirror(TripolarFold edge, int span, int pivot, int matchCount) {}
+  /**
+   * The edge row runs through the row at the depth {@code span} in reverse order.
+   *
+   * @param pivots the sums of the indices of a column and its mirror image, modulo the column
+   *     count; a grid whose columns were cut can have one for each of its two poles
+   */
+  private record Mirror(TripolarFold edge, int span, Set<Integer> pivots, int matchCount) {}
 
   private Stream<Mirror> streamMirrors() {
-    // Land cells can lack their positions. Two cells of any row mirror themselves.
+    Map<Long, List<Integer>> columnsByBucket = new HashMap<>();
+    for (int column = 0; column < columnCount; column++) {
+      if (Double.isFinite(lats[0][column] + lons[0][column])
+          && (column == 0 || !haveSamePosition(0, column, this, 0, column - 1))) {
+        List<Integer> columns =
+            columnsByBucket.computeIfAbsent(getBucket(0, column), _ -> new ArrayList<>(1));
+        if (columns.size() < MAX_BUCKET_SIZE) {
+          columns.add(column);
+        }
+      }
+    }
     return IntStream.range(0, lats.length)
-        .boxed()
-        .flatMap(
-            span ->
-                IntStream.rangeClosed(-MAX_PIVOT, MAX_PIVOT)
-                    .mapToObj(pivot -> new Mirror(this, span, pivot, countMatches(span, pivot))))
-        .filter(mirror -> mirror.matchCount > Math.max(2, columnCount / 4));
+        .mapToObj(span -> findMirror(span, columnsByBucket))
+        .filter(mirror -> mirror.matchCount > 0);
+  }
+
+  private long getBucket(int depth, int column) {
+    int lonBucketCount = (int) Math.round(360 / BUCKET_DEGREES);
+    return Math.round(lats[depth][column] / BUCKET_DEGREES) * lonBucketCount
+        + Math.floorMod(Math.round(lons[depth][column] / BUCKET_DEGREES), lonBucketCount);
+  }
+
+  private Mirror findMirror(int span, Map<Long, List<Integer>> columnsByBucket) {
+    int[] matchCounts = new int[2 * columnCount - 1];
+    for (int original = 0; original < columnCount; original++) {
+      for (int column : columnsByBucket.getOrDefault(getBucket(span, original), List.of())) {
+        if ((span > 0 || column != original) && haveSamePosition(0, column, this, span, original)) {
+          matchCounts[column + original]++;
+        }
+      }
+    }
+    Set<Integer> pivots = new TreeSet<>();
+    int matchCount = 0;
+    for (int pivot = 0; pivot < matchCounts.length; pivot++) {
+      // Land cells can lack their positions, so a quarter of the possible matches suffices.
+      int mirroredCount = Math.min(pivot + 1, matchCounts.length - pivot);
+      if (matchCounts[pivot] > Math.max(2, mirroredCount / 4)) {
+        pivots.add(pivot % columnCount);
+        matchCount += matchCounts[pivot];
+      }
+    }
+    return new Mirror(this, span, pivots, matchCount);
   }
 
   /** Adds the repeated cells to {@code elements}, as indices in the array of longitudes. */
   private void findRepetitions(Mirror mirror, BitSet elements, Consumer<String> warnings) {
     Set<String> differingNames = new TreeSet<>();
-    for (int depth = 0; 2 * depth <= mirror.span; depth++) {
-      addCells(
-          depth,
-          this,
-          mirror.span - depth,
-          column -> Math.floorMod(mirror.pivot - column, columnCount),
-          elements,
-          differingNames);
+    for (int pivot : mirror.pivots) {
+      for (int depth = 0; 2 * depth <= mirror.span; depth++) {
+        addCells(
+            depth,
+            this,
+            mirror.span - depth,
+            column -> Math.floorMod(pivot - column, columnCount),
+            elements,
+            differingNames);
+      }
     }
     reportDifferences("fold", differingNames, warnings);
   }
@@ -187,17 +233,6 @@ public final class TripolarFold {
           "the grid's %s repeats positions, but some differ in %s, so both of their readings count"
               .formatted(part, Failures.formatList(differingNames)));
     }
-  }
-
-  private int countMatches(int depth, int pivot) {
-    int matchCount = 0;
-    for (int column = 1; column < columnCount; column++) {
-      if (haveSamePosition(0, column, this, depth, Math.floorMod(pivot - column, columnCount))
-          && !haveSamePosition(0, column, this, 0, column - 1)) {
-        matchCount++;
-      }
-    }
-    return matchCount;
   }
 
   private boolean haveSamePosition(

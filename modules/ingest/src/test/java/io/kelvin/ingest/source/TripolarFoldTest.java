@@ -3,6 +3,7 @@ package io.kelvin.ingest.source;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import io.kelvin.core.FootprintColumns;
 import io.kelvin.format.PackedColumn;
 import io.kelvin.format.PackedType;
 import io.kelvin.format.Packing;
@@ -36,13 +37,12 @@ class TripolarFoldTest {
   }
 
   private static PackedColumn createColumn(String name, DoubleStream values) {
+    return createColumn(name, Shape.ofRows(ROW_COUNT, COLUMN_COUNT), values);
+  }
+
+  private static PackedColumn createColumn(String name, Shape shape, DoubleStream values) {
     return new PackedColumn(
-        name,
-        "",
-        PackedType.FLOAT64,
-        values.toArray(),
-        Shape.ofRows(ROW_COUNT, COLUMN_COUNT).getDenseStrides(),
-        Packing.IDENTITY);
+        name, "", PackedType.FLOAT64, values.toArray(), shape.getDenseStrides(), Packing.IDENTITY);
   }
 
   private static TileData createTile(int[] originals, DoubleStream values) {
@@ -85,6 +85,55 @@ class TripolarFoldTest {
             listKept(createTile(flipped, Arrays.stream(flipped).asDoubleStream()), flipped));
       }
     }
+    assertEquals(List.of(), warnings);
+  }
+
+  @Test
+  void keepsEachCellOnceInRolledOrCutColumns() {
+    int period = 72;
+    for (int span = 0; span < 4; span++) {
+      for (int[] range : new int[][] {{20, 72}, {31, 72}, {19, 45}, {31, 36}, {65, 50}}) {
+        int columnCount = range[1];
+        int[] originals = new int[ROW_COUNT * columnCount];
+        for (int cell = 0; cell < originals.length; cell++) {
+          int row = cell / columnCount;
+          int column = (range[0] + cell % columnCount) % period;
+          int mirrorRow = 2 * (ROW_COUNT - 1) - span - row;
+          originals[cell] =
+              Math.min(row * period + column, mirrorRow * period + Math.floorMod(-column, period));
+        }
+        Shape shape = Shape.ofRows(ROW_COUNT, columnCount);
+        var tile =
+            new TileData(
+                shape,
+                createColumn("lat", shape, Arrays.stream(originals).mapToDouble(i -> i / period)),
+                createColumn("lon", shape, Arrays.stream(originals).mapToDouble(i -> i % period)),
+                PackedColumn.ofTime(new long[1], Strides.PER_TILE),
+                List.of(createColumn("u", shape, Arrays.stream(originals).asDoubleStream())));
+        assertArrayEquals(
+            Arrays.stream(originals).distinct().sorted().toArray(),
+            listKept(tile, originals),
+            "span " + span + ", columns " + Arrays.toString(range));
+      }
+    }
+    assertEquals(List.of(), warnings);
+  }
+
+  @Test
+  void removesHaloColumnsWhoseCornersDiffer() {
+    int period = COLUMN_COUNT - 2;
+    int[] cells = IntStream.range(0, ROW_COUNT * COLUMN_COUNT).toArray();
+    var tile =
+        new TileData(
+            Shape.ofRows(ROW_COUNT, COLUMN_COUNT),
+            createColumn("lat", Arrays.stream(cells).mapToDouble(cell -> cell / COLUMN_COUNT)),
+            createColumn(
+                "lon", Arrays.stream(cells).mapToDouble(cell -> cell % COLUMN_COUNT % period * 36)),
+            PackedColumn.ofTime(new long[1], Strides.PER_TILE),
+            FootprintColumns.NAMES.stream()
+                .map(name -> createColumn(name, Arrays.stream(cells).asDoubleStream()))
+                .toList());
+    assertEquals(period, TripolarFold.removeRepetitions(tile, warnings::add).shape().columnCount());
     assertEquals(List.of(), warnings);
   }
 
