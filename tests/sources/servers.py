@@ -34,7 +34,7 @@ class FileServer(ThreadingHTTPServer):
         self.faults: dict[str, list[int | str]] = defaultdict(list)
         self.redirects: dict[str, str] = {}
         self.login: str | None = None
-        self.absent_status = 404
+        self.absent_status, self.absent_body = 404, b""
         self.requests: list[tuple[str, str, str | None]] = []
         self.posted_bodies: list[object] = []
 
@@ -62,7 +62,7 @@ class _FileHandler(BaseHTTPRequestHandler):
         elif path in self.server.redirects:
             self.send_reply(302, {"Location": self.server.redirects[path]})
         elif isinstance(fault, int) or not file.is_file():
-            self.send_reply(fault if isinstance(fault, int) else self.server.absent_status, {})
+            self.send_reply(fault if isinstance(fault, int) else self.server.absent_status, {}, self.server.absent_body)
         else:
             body = file.read_bytes()
             headers = {"ETag": f'"{hashlib.md5(body).hexdigest()}"', "Content-Length": str(len(body))}

@@ -5,7 +5,9 @@ import gzip
 import tarfile
 from pathlib import Path
 
+import numpy as np
 import pytest
+import rasterio
 
 import kelvin
 from sources.granules import DOUBLING_SIDECAR, sum_by_day, write_raster
@@ -99,3 +101,26 @@ def test_server_that_hides_absent_files(client: kelvin.Client, server: FileServe
     with pytest.raises(kelvin.IngestError, match="was read with a sidecar"):
         client.ingest(dataset, url, **OPTIONS)
     assert sum_by_day(client, dataset, "band_1") == SCALED_SUMS
+
+
+@pytest.mark.parametrize("suffix", ["", ".gz"])
+def test_mask_of_server_that_answers_absent_names_with_a_page(
+    client: kelvin.Client, server: FileServer, suffix: str
+) -> None:
+    path = write_raster(server.directory / "a.tif", 3)
+    with rasterio.Env(GDAL_TIFF_INTERNAL_MASK=False), rasterio.open(path, "r+") as raster:
+        raster.write_mask(np.uint8([[0] * 4, [0] * 4, [255] * 4]))
+    if suffix:
+        compress_files(server.directory)
+    server.absent_status, server.absent_body = 200, b"<html>Not found</html>"
+    with pytest.warns(UserWarning, match="answers 200 for absent files"):
+        client.ingest(f"masked{suffix}", f"{server.url}/a.tif{suffix}", **OPTIONS)
+    assert sum_by_day(client, f"masked{suffix}", "band_1") == {0: 12}
+
+
+def test_image_for_every_name_is_no_mask(client: kelvin.Client, server: FileServer) -> None:
+    server.absent_status, server.absent_body = 200, write_raster(server.directory / "a.tif", 3).read_bytes()
+    with pytest.warns(UserWarning, match="answers 200 for absent files"):
+        client.ingest("every_name", f"{server.url}/a.tif", **OPTIONS)
+    assert sum_by_day(client, "every_name", "band_1") == {0: 33}
+    assert "/a.tif.msk" not in [path for _, path, _ in server.requests]

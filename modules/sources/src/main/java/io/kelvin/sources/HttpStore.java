@@ -272,8 +272,8 @@ final class HttpStore implements AutoCloseable {
                       && origin.getPort() == scope.getPort()
                   ? credentials
                   : null);
-      if (credentials != null && isConfidential(target)) {
-        // Some login hosts send no challenge.
+      if (credentials != null && isConfidential(target) && !Urls.isSigned(target)) {
+        // Some login hosts send no challenge. S3 refuses a password beside a signature.
         var scheme = new BasicScheme();
         scheme.initPreemptive(credentials);
         context.resetAuthExchange(origin, scheme);

@@ -47,14 +47,12 @@ public final class ManifestReader {
     // This reader turns CR and CRLF into LF.
     Reader reader = new LineNumberReader(new InputStreamReader(bytes, charset));
     long lineNumber = 0;
-    boolean hasEntry = false;
     for (String line; (line = readLine(name, reader)) != null; ) {
       lineNumber++;
       String text = line.strip();
       if (text.isEmpty() || text.startsWith("#")) {
         continue;
       }
-      hasEntry = true;
       SourceEntry entry;
       try {
         entry = parseEntry(text, stores);
@@ -67,9 +65,6 @@ public final class ManifestReader {
         continue;
       }
       listener.addEntry(entry);
-    }
-    if (!hasEntry) {
-      throw createError("the manifest " + name + " lists no source");
     }
   }
 

@@ -12,6 +12,7 @@ import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.apache.commons.io.file.PathUtils;
 
 /**
@@ -56,12 +57,14 @@ public final class StagingDirectory implements AutoCloseable {
         : decompressFile(fetched, packaging, Packaging.getUncompressedName(file.getName()));
   }
 
-  /** Puts {@code sidecar}, decompressed, beside the staged file as {@code name}. */
-  public StagedFile stageSidecar(SourceFile sidecar, String name) {
+  /** Stages {@code sidecar} as {@code name}; {@code contentCheck} precedes its decompression. */
+  public StagedFile stageSidecar(SourceFile sidecar, String name, Consumer<Path> contentCheck) {
     Packaging packaging = Packaging.findByName(sidecar.getName());
-    return packaging == Packaging.NONE
-        ? downloadFile(sidecar, name)
-        : decompressFile(fetchFile(sidecar, name + ".download"), packaging, name);
+    boolean isCompressed = packaging != Packaging.NONE;
+    StagedFile fetched =
+        isCompressed ? fetchFile(sidecar, name + ".download") : downloadFile(sidecar, name);
+    contentCheck.accept(fetched.path());
+    return isCompressed ? decompressFile(fetched, packaging, name) : fetched;
   }
 
   private StagedFile decompressFile(StagedFile fetched, Packaging packaging, String name) {

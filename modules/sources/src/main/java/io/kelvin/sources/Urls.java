@@ -75,6 +75,11 @@ public final class Urls {
         .collect(Collectors.joining("&"));
   }
 
+  static boolean isSigned(URI uri) {
+    String query = uri.getRawQuery();
+    return query != null && !removeSignature(query).equals(query);
+  }
+
   private static String getName(String parameter) {
     return parameter.split("=", 2)[0].toLowerCase(Locale.ROOT);
   }

@@ -1,7 +1,6 @@
 package io.kelvin.sources;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.kelvin.core.KelvinException;
@@ -95,8 +94,14 @@ class ListingsTest implements SourceListener {
   }
 
   @Test
-  void refusesEmptyManifestAndLocalFileOfRemoteOne() throws IOException {
-    assertThrows(KelvinException.class, () -> readManifest("# granules\n", false));
+  void acceptsEmptyManifest() throws IOException {
+    readManifest("", false);
+    readManifest("# granules\n", false);
+    assertEquals(List.of(), entries);
+  }
+
+  @Test
+  void refusesLocalFileOfRemoteManifest() throws IOException {
     readManifest("/private/a.nc\n" + server.getUrl() + "/b.nc", true);
     assertFailure("local file");
     assertEquals(1, entries.size());

@@ -82,6 +82,13 @@ class LoginsTest {
   }
 
   @Test
+  void sendsNoPasswordToSignedUrlWithoutChallenge() throws IOException {
+    server.setRoute("/a.nc", _ -> createRedirect("/bucket/a.nc?X-Amz-Signature=1", "a=1"));
+    server.setRoute("/bucket/a.nc", request -> Reply.ofText(getHeader(request, "Authorization")));
+    assertEquals("null", readText(server.getUrl().replace("//", "//a:b@") + "/a.nc"));
+  }
+
+  @Test
   void answersChallengeOfAnotherScheme() throws IOException {
     server.setRoute(
         "/a.nc",

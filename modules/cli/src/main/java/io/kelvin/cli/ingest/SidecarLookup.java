@@ -20,7 +20,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -61,27 +63,40 @@ final class SidecarLookup {
 
   /** Puts the sidecars of {@code image} beside its copy at {@code stagedPath}. */
   static SidecarLookup stageFiles(SourceFile image, Path stagedPath, StagingDirectory staging) {
+    // A mask is a TIFF too, so it cannot be told from the image of a service that ignores names.
+    var sendsImage = new AtomicBoolean();
     return new SidecarLookup(
         image,
         (kind, sidecar) -> {
-          String name = kind.getUsualName(String.valueOf(stagedPath.getFileName()));
-          StagingDirectory.StagedFile staged = staging.stageSidecar(sidecar, name);
-          if (sidecar instanceof RemoteFile && deleteIfOtherContent(staged.path(), kind)) {
-            throw Retries.createStatusError(
-                sidecar.getLocation()
-                    + ": the server sends a web page or an image for this sidecar",
-                OK_STATUS);
+          if (sendsImage.get()) {
+            throw createContentError(sidecar);
           }
-          return staged.revision();
+          String name = kind.getUsualName(String.valueOf(stagedPath.getFileName()));
+          Consumer<Path> contentCheck =
+              path -> {
+                if (sidecar instanceof RemoteFile) {
+                  sendsImage.set(kind != Kind.MASK && Sidecars.isTiff(path));
+                  if (deleteIfOtherContent(path, sendsImage.get())) {
+                    throw createContentError(sidecar);
+                  }
+                }
+              };
+          return staging.stageSidecar(sidecar, name, contentCheck).revision();
         });
   }
 
+  private static KelvinException createContentError(SourceFile sidecar) {
+    return Retries.createStatusError(
+        sidecar.getLocation() + ": the server sends a web page or an image for this sidecar",
+        OK_STATUS);
+  }
+
   /** Some servers answer every name with a web page, and some services with the image. */
-  private static boolean deleteIfOtherContent(Path path, Kind kind) {
+  private static boolean deleteIfOtherContent(Path path, boolean isImage) {
     try (InputStream stream = Files.newInputStream(path)) {
       String start = new String(stream.readNBytes(SNIFFED_BYTES), StandardCharsets.ISO_8859_1);
       return ((start.matches("(?is).*<(!doctype )?html.*") && !start.contains("<PAMDataset"))
-              || (kind != Kind.MASK && Sidecars.isTiff(path)))
+              || isImage)
           && Files.deleteIfExists(path);
     } catch (IOException failure) {
       throw KelvinException.from(failure);
@@ -133,10 +148,7 @@ final class SidecarLookup {
             throw failure;
           }
           String reason = "the server answers " + status + " for absent files too";
-          addUnknownKinds(status == OK_STATUS ? kinds : List.of(kind), reason);
-          if (status == OK_STATUS) {
-            return;
-          }
+          addUnknownKinds(List.of(kind), reason);
         }
       }
     }
