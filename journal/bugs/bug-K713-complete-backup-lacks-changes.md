@@ -11,3 +11,5 @@
 - **Tests.** In `CatalogBackupTest`: `changeThatTooFewStorageNodesRecordIsNotAcknowledged`, `backupThatLacksAnAcknowledgedRevocationIsIncomplete`,
   `rollbackThatLosesOnlyARevocationHaltsTheLeader` and `replyAboutAQueryWaitsForItsBackupUnlessThatIsSlow`.
   `CatalogWitnessTest.administrativeChangeIsSavedWhenNoNewFileCanBeWritten`.
+- **Retest.** An independent tester (a model) found that a second `delete-tiles`, which selects nothing, succeeded without the record. It now waits for it too
+  (`HttpApiTest.repeatedBulkDeletionFailsWhileTheFirstIsNotRecorded`).

@@ -10,9 +10,7 @@ import io.kelvin.catalog.CatalogState;
 import io.kelvin.catalog.CommandFrames;
 import io.kelvin.cluster.BackupFiles;
 import io.kelvin.cluster.BackupService;
-import io.kelvin.coordinator.backup.BackupOptions;
 import io.kelvin.coordinator.backup.CatalogBackups;
-import io.kelvin.coordinator.backup.CommandBuffer;
 import io.kelvin.coordinator.membership.Node;
 import io.kelvin.coordinator.restore.BackupSource;
 import io.kelvin.coordinator.restore.CatalogRebuilder;
@@ -467,17 +465,7 @@ class CatalogBackupTest {
   }
 
   private void restartCoordinators(long bufferBytes) {
-    cluster.raft.deposeLeader();
-    cluster.loop.runFor(100);
-    for (int index = 0; index < 3; index++) {
-      CatalogState state = new CatalogState();
-      cluster.startCoordinator(
-          index,
-          state,
-          cluster.coordinators.get(index).getEnvironment().options(),
-          new BackupOptions(new CommandBuffer(state, bufferBytes), cluster.loop, INTERVAL_MILLIS));
-    }
-    cluster.electLeader(0);
+    cluster.restartWithBackups(bufferBytes, INTERVAL_MILLIS);
   }
 
   private void startNode(FakeNode node) {

@@ -370,6 +370,22 @@ class HttpApiTest {
   }
 
   @Test
+  void repeatedBulkDeletionFailsWhileTheFirstIsNotRecorded() throws IOException {
+    replaceClusterWithLatestLevel();
+    cluster.restartWithBackups(1 << 20, 60_000);
+    cluster.loop.runFor(3_000);
+    handlers.clear();
+    createHandlers();
+    cluster.storageNodes.forEach(FakeNode::kill);
+    for (int attempt = 0; attempt < 2; attempt++) {
+      Map<String, Object> deletion =
+          Map.of("filter", Map.of("id_pattern", "*"), "base_version", cluster.catalog.getVersion());
+      getJson(503, "POST", "/v1/datasets/swath/deletions", Json.write(deletion));
+      assertEquals(List.of(), cluster.getLiveTiles());
+    }
+  }
+
+  @Test
   void noSnapshotHasAPartOfABulkDeletion() throws IOException {
     replaceClusterWithLatestLevel();
     cluster.ingestTiles(DeletionBatch.MAX_TILE_COUNT);

@@ -9,6 +9,7 @@ import io.kelvin.catalog.CatalogState;
 import io.kelvin.consensus.RaftMember;
 import io.kelvin.consensus.ReplicatedLog;
 import io.kelvin.coordinator.backup.BackupOptions;
+import io.kelvin.coordinator.backup.CommandBuffer;
 import io.kelvin.coordinator.leader.Coordinator;
 import io.kelvin.coordinator.leader.LeaderServices;
 import io.kelvin.coordinator.membership.Node;
@@ -190,6 +191,20 @@ final class TestCluster {
   static TestCluster createWithSegments(int storageCount, int computeCount) {
     return new TestCluster(
         storageCount, computeCount, 2, 1, REPAIR_GRACE_MILLIS, FeatureLevels.SEGMENTS);
+  }
+
+  void restartWithBackups(long bufferBytes, long intervalMillis) {
+    raft.deposeLeader();
+    loop.runFor(100);
+    for (int index = 0; index < 3; index++) {
+      CatalogState state = new CatalogState();
+      startCoordinator(
+          index,
+          state,
+          coordinators.get(index).getEnvironment().options(),
+          new BackupOptions(new CommandBuffer(state, bufferBytes), loop, intervalMillis));
+    }
+    electLeader(0);
   }
 
   /** Starts or restarts a coordinator that does not lead; {@code backupOptions} can be null. */

@@ -33,6 +33,9 @@ final class StaleRanges {
   private static final Pattern COMMON_CODE =
       Pattern.compile("9{2,}\\.(0|9+)|-9{2,}\\.\\d+|-(\\d)\\2{2,}\\.0|(-?3276[78]|65535)\\.0");
 
+  /** The code of ship tracks for a missing longitude, which also continues a track near 180. */
+  private static final double AIS_MISSING_LONGITUDE = 181;
+
   private StaleRanges() {}
 
   /**
@@ -94,8 +97,11 @@ final class StaleRanges {
     boolean isAmbiguous;
     if (isPosition && !isAxis) {
       // Among unordered points, any single value seems to continue its neighbours.
+      boolean canBeCode = isLongitude && values[first] == AIS_MISSING_LONGITUDE;
       isAmbiguous =
-          hasSeveralValues ? !isLongitude && !isContinuous : isContinuous && removed.isScattered();
+          hasSeveralValues
+              ? !isLongitude && !isContinuous
+              : isContinuous && (canBeCode || removed.isScattered());
       isStale = removed.areCoordinates();
     } else if (isMonotonic || isPosition) {
       isStale = isContinuous || isPosition;

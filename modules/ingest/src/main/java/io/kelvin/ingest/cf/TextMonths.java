@@ -18,7 +18,7 @@ record TextMonths(TextArray text) implements ParsedText {
 
   /** Returns {@code variable} itself unless it is a text of {@link TextTimes}. */
   static SourceVariable convertToNumbers(SourceVariable variable) {
-    return variable.storage() instanceof TextTimes(TextArray strings, _)
+    return variable.storage() instanceof TextTimes(TextArray strings, _, var _)
         ? new SourceVariable(
             variable.path(),
             variable.type(),

@@ -28,8 +28,10 @@ import org.jspecify.annotations.Nullable;
  * Presents an array of ISO 8601 strings as a numeric time variable.
  *
  * @param zone the variable's own time zone, which applies to the strings without one; null for UTC
+ * @param fileZone a zone other than UTC that only the file declares, and that may be the site's
  */
-record TextTimes(TextArray text, @Nullable String zone) implements ParsedText {
+record TextTimes(TextArray text, @Nullable String zone, @Nullable String fileZone)
+    implements ParsedText {
   private static final Set<String> DESCRIPTIVE_ATTRIBUTES =
       Set.of("standard_name", "long_name", "axis", "_CoordinateAxisType", "calendar");
 
@@ -49,6 +51,10 @@ record TextTimes(TextArray text, @Nullable String zone) implements ParsedText {
         attributes.keySet().retainAll(DESCRIPTIVE_ATTRIBUTES);
         attributes.remove("calendar", "utc"); // Parsed dates count no leap seconds.
         attributes.put("units", "milliseconds since 1970-01-01");
+        String zone = TimeDeclarations.findOtherZone(object.attributes()).orElse(null);
+        Attributes declarations =
+            TimeDeclarations.inheritFromFile(
+                object.attributes(), container.groupAttributes().getFirst().get());
         variables.add(
             new SourceVariable(
                 object.path(),
@@ -56,7 +62,11 @@ record TextTimes(TextArray text, @Nullable String zone) implements ParsedText {
                 text.dimensions(),
                 new Attributes(attributes),
                 new TextTimes(
-                    text, TimeDeclarations.findOtherZone(object.attributes()).orElse(null))));
+                    text,
+                    zone,
+                    zone == null
+                        ? TimeDeclarations.findOtherZone(declarations).orElse(null)
+                        : null)));
       }
     }
     return variables;
@@ -147,8 +157,15 @@ record TextTimes(TextArray text, @Nullable String zone) implements ParsedText {
   @Override
   public double parseValue(String value) {
     double millis = parseMillis(value);
-    if (zone == null || Double.isNaN(millis) || Instants.endsWithZone(value)) {
+    if (Double.isNaN(millis)
+        || (zone == null && fileZone == null)
+        || Instants.endsWithZone(value)) {
       return millis;
+    }
+    if (zone == null) {
+      throw Failures.createInvalid(
+          "the time '%.80s' states no zone, and the file has the time_zone '%.80s', which can be that of the site or of the times; state the times' zone with `ncatted -a time_zone,VARIABLE,o,c,ZONE FILE`, where ZONE is UTC or one such as UTC+10"
+              .formatted(value, fileZone));
     }
     try {
       return (double)
