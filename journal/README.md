@@ -76,6 +76,11 @@ One file per design decision, with every option, its numbers and the wrong guess
 - [Stale metadata in converted files](converted-files.md)
 - [Matching components exactly](component-labels.md)
 - [Duplicates by granule identity and coinciding readings](duplicate-readings.md)
+- [How the catalog knows that a variable is one quantity](variable-declarations.md)
+- [When a value beyond a limit is a reading](valid-ranges.md)
+- [Replacing within one command](replacing-within-a-command.md)
+- [One merge of options](option-layers.md)
+- [Absent and unchanged](absent-and-unchanged.md)
 - [Choosing coordinates, time and variables without flags](file-detection.md)
 - [Parsing NetCDF, HDF5 and TIFF directly](file-readers.md)
 - [Packing outside CF, masks and sidecars](packing-conventions.md)
@@ -103,6 +108,10 @@ One file per design decision, with every option, its numbers and the wrong guess
 - [The compute nodes' disk cache](disk-cache.md)
 - [Priority at the storage nodes, and busy, slow or hung disks](storage-priority.md)
 - [Segments in the catalog](segment-catalog.md)
+- [Moves of tiles](tile-moves.md)
+- [One rule for every deletion](deletion-rule.md)
+- [An identical catalog on every member](catalog-determinism.md)
+- [What an acknowledgement says about the backup](acknowledged-backups.md)
 - [The format of a segment](segment-format.md)
 - [A queue per disk](disk-queue.md)
 - [The compaction job](compaction-job.md)
@@ -152,5 +161,6 @@ One file per design decision, with every option, its numbers and the wrong guess
 - [Earlier benchmark runs](benchmark-history.md)
 - [The first complete version against release 0.2.0](first-version.md)
 - [One queue for CI](ci-queue.md)
+- [Eight older reproduction scripts that no longer ran](older-scripts.md)
 - [The roofline of the archive day](day-roofline.md)
 - [Merging the engine of 846ce79](engine-merge.md)
