@@ -30,3 +30,19 @@ The first version looked the name up once, and took archives of one name for one
 `4/download.zip`, and with URLs that differ in their query (K796). A member without a tile of its own is now sent without `replace`, so the catalog decides each race, and the last id has a hash of its location.
 
 The shard is that of the plain name, so one machine sees all members of that name, in turn.
+
+A member that is no duplicate is either the next period or a revision with a corrected time, and nothing in it tells which. With `--replace` that is now a conflict (K890). Only the catalog
+knows the duplicates, and it answered only by committing, so uploads got `dry_run`. Adding the tile and deleting it again would have let queries count it.
+
+## Two successors of one tile
+
+Two sources with new ids can both be duplicates of one stored tile (K892). The options were compared by argument.
+
+| Option | Verdict |
+|---|---|
+| The greater id wins | A guess from a name, and it would end a right tile that was stored earlier |
+| No shard supersedes a tile with another id | Breaks sharded reprocessing, which 0.6.0 documents |
+| **Neither wins; a shard reads the other shards' sources to know** | Chosen |
+
+The costs are counted, not timed. In a command with several sources, each that supersedes a tile is read twice and uploaded three times instead of twice. A shard with such a source also reads every source of
+the other shards that has no live tile, and uploads those with the same time range as dry runs. Sharding therefore saves little reading when a whole dataset is reissued under new names.

@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
+import xarray as xr
 from clusters.local import LocalCluster
 
 import kelvin
@@ -103,7 +104,10 @@ def test_archives_share_a_member_name(cluster: LocalCluster, client: kelvin.Clie
         return write_archive(tmp_path / name, write_granule(tmp_path / "member.nc", day, value), "data.nc")
 
     client.ingest("months", write_download("in/january.zip", 0))
-    (february,) = client.ingest("months", write_download("in/february.zip", 31), replace=True)
+    with pytest.raises(kelvin.IngestError, match=r"january\.zip.*is no duplicate.*--tile-id.*omit --replace"):
+        client.ingest("months", write_download("in/february.zip", 31), replace=True)
+    assert sum_by_day(client, "months") == {0: 12}
+    (february,) = client.ingest("months", tmp_path / "in/february.zip")
     assert february.tile_id == "february.zip/data.nc"
     write_download("in/march.zip", 59)
     client.ingest("months", tmp_path / "in")
@@ -137,10 +141,91 @@ def test_members_of_different_days_never_replace_each_other(
     def ingest_day(day: int, member: Path) -> None:
         url_path = url_pattern.format(day)
         write_archive(server.directory / url_path.partition("?")[0], member, "data.nc")
-        client.ingest(tmp_path.name, f"{server.url}/{url_path}", replace=True)
+        try:
+            client.ingest(tmp_path.name, f"{server.url}/{url_path}", replace=True)
+        except kelvin.IngestError as error:
+            if "is no duplicate" not in str(error):
+                raise
+            client.ingest(tmp_path.name, f"{server.url}/{url_path}")
 
     for value in (1, 2):
         members = [write_granule(tmp_path / f"{day}.nc", day, value) for day in range(4)]
         with ThreadPoolExecutor(worker_count) as workers:
             list(workers.map(ingest_day, range(4), members))
         assert sum_by_day(client, tmp_path.name) == dict.fromkeys(range(4), value * PIXEL_COUNT)
+
+
+def write_series(path: Path, days: range, value: int) -> Path:
+    """Write an archive whose member has several days."""
+    steps = [xr.load_dataset(write_granule(path.with_suffix(".nc"), day, value), decode_times=False) for day in days]
+    xr.concat(steps, "time").to_netcdf(path.with_suffix(".nc"))
+    return write_archive(path, path.with_suffix(".nc"), "data.nc")
+
+
+def test_member_replaces_only_a_tile_that_it_covers(
+    cluster: LocalCluster, client: kelvin.Client, tmp_path: Path
+) -> None:
+    client.ingest("series", write_series(tmp_path / "v1.zip", range(4), 1))
+    (tile,) = client.ingest("series", write_series(tmp_path / "v2.zip", range(5), 2), replace=True)
+    assert tile.tile_id == "data.nc"
+    shifted = write_series(tmp_path / "v3.zip", range(1, 7), 3)
+    with pytest.raises(kelvin.IngestError, match="--tile-id and --replace"):
+        client.ingest("series", shifted, replace=True)
+    assert sum_by_day(client, "series") == dict.fromkeys(range(5), 2 * PIXEL_COUNT)
+    client.ingest("series", shifted, keep_both=True)
+    corrected = write_series(tmp_path / "v4.zip", range(20, 21), 4)
+    cluster.run_command("ingest", "series", corrected, "--tile-id=data.nc", "--replace")
+    assert sum_by_day(client, "series") == dict.fromkeys(range(1, 7), 3 * PIXEL_COUNT) | {20: 4 * PIXEL_COUNT}
+
+
+def test_member_is_added_beside_that_of_another_source(client: kelvin.Client, tmp_path: Path) -> None:
+    client.ingest("beside", write_series(tmp_path / "z.zip", range(1), 1))
+    sources = [write_series(tmp_path / "a.zip", range(1, 2), 1), tmp_path / "z.zip"]
+    with pytest.warns(UserWarning, match="--replace has ended no tile"):
+        client.ingest("beside", sources, replace=True)
+    assert sum_by_day(client, "beside") == {0: PIXEL_COUNT, 1: PIXEL_COUNT}
+
+
+@pytest.mark.parametrize("name", ["a.nc", "renamed.nc"])
+def test_repeated_source_is_no_rival_of_itself(client: kelvin.Client, tmp_path: Path, name: str) -> None:
+    client.ingest(tmp_path.name, write_granule(tmp_path / "v1/a.nc", 0))
+    revision = write_granule(tmp_path / "v2" / name, 0, value=2)
+    client.ingest(tmp_path.name, manifest=write_manifest(tmp_path / "list.txt", revision, revision), replace=True)
+    assert sum_by_day(client, tmp_path.name) == {0: 2 * PIXEL_COUNT}
+
+
+@pytest.mark.parametrize("form", ["files", "archives"])
+@pytest.mark.parametrize("shards", [["0/1"], ["0/2", "1/2"], ["1/2", "0/2"]])
+def test_neither_of_two_revisions_supersedes_a_tile(
+    cluster: LocalCluster, client: kelvin.Client, tmp_path: Path, form: str, shards: list[str]
+) -> None:
+    dataset = tmp_path.name
+    client.ingest(dataset, [write_granule(tmp_path / f"stored{day}.nc", day) for day in range(2)])
+    days_by_name = {"a_v1.tif": 0, "z_v2.tif": 0, "only.nc": 1}
+    sources = [write_granule(tmp_path / name, day, 2 + index) for index, (name, day) in enumerate(days_by_name.items())]
+    if form == "archives":
+        sources = [write_archive(path.with_suffix(".zip"), path, path.name) for path in sources]
+    failures = {}
+    for shard in shards:
+        lines = cluster.run_command("ingest", dataset, *sources, "--replace", f"--shard={shard}", status=2)
+        failures |= list_failures(lines)
+    assert failures.keys() == {"a_v1.tif", "z_v2.tif"}
+    assert "z_v2.tif has them too" in failures["a_v1.tif"]
+    assert sum_by_day(client, dataset) == {0: PIXEL_COUNT, 1: 4 * PIXEL_COUNT}
+
+
+def test_dry_run_of_another_shard_adds_no_tile(cluster: LocalCluster, client: kelvin.Client, tmp_path: Path) -> None:
+    client.ingest("own_shard", write_granule(tmp_path / "stored.nc", 0))
+    revision, other = write_granule(tmp_path / "a_v1.tif", 0, value=2), tmp_path / "z_v2.tif"
+    granule = xr.load_dataset(revision, decode_times=False, engine="netcdf4")
+    granule.assign_coords(lon=granule.lon + 5).to_netcdf(other)
+    shard_index = hashlib.sha256(revision.name.encode()).digest()[7] % 2
+    cluster.run_command("ingest", "own_shard", revision, other, "--replace", f"--shard={shard_index}/2")
+    assert [tile["tile_id"] for tile in cluster.run_command("dataset", "tiles", "own_shard")] == [revision.name]
+
+
+def test_empty_manifest_changes_nothing(cluster: LocalCluster, client: kelvin.Client, tmp_path: Path) -> None:
+    client.ingest("unchanged", write_granule(tmp_path / "a.nc", 0))
+    manifest = write_manifest(tmp_path / "list.txt")
+    assert cluster.run_command("ingest", "unchanged", "--manifest", manifest, "--replace") == []
+    assert sum_by_day(client, "unchanged") == {0: PIXEL_COUNT}

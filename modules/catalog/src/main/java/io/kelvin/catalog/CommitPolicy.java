@@ -2,6 +2,7 @@ package io.kelvin.catalog;
 
 import io.kelvin.catalog.DuplicateJudge.Duplicate;
 import io.kelvin.core.Bounds;
+import io.kelvin.core.DryRun;
 import io.kelvin.protocol.proto.AddTile;
 import io.kelvin.protocol.proto.CommitTile;
 import io.kelvin.protocol.proto.CompareTilesRequest;
@@ -61,7 +62,7 @@ public final class CommitPolicy {
     AddTile.Builder outcome = AddTile.newBuilder().setTile(commit);
     Dataset dataset = tiles.getDatasets().get(commit.getDataset());
     if (dataset == null) {
-      return new NewTile(outcome.build(), List.of());
+      return acceptTile(outcome.build(), List.of());
     }
     // Even a replacement must not give the names of the tile that it ends to other sources.
     dataset.summary().checkSources(commit, List.of());
@@ -93,7 +94,14 @@ public final class CommitPolicy {
       dataset.summary().checkUnitlessLegacyTiles(commit, endedTiles);
     }
     dataset.summary().checkDeclarations(commit, ended);
-    return new NewTile(outcome.build(), overlaps);
+    return acceptTile(outcome.build(), overlaps);
+  }
+
+  private static NewTile acceptTile(AddTile command, List<TileOverlap> overlaps) {
+    if (command.getTile().getDryRun()) {
+      throw DryRun.createAcceptance();
+    }
+    return new NewTile(command, overlaps);
   }
 
   /**

@@ -5,7 +5,7 @@ import io.kelvin.catalog.CoordinateComparator.Relation;
 import io.kelvin.catalog.DuplicateJudge.Duplicate;
 import io.kelvin.core.Bounds;
 import io.kelvin.core.DuplicateTile;
-import io.kelvin.core.ErrorCode;
+import io.kelvin.core.InexactDuplicate;
 import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.proto.AddTile;
@@ -232,21 +232,27 @@ final class DuplicateRules {
   }
 
   private KelvinException createConflict(Duplicate duplicate) {
-    return Rejections.create(
-        ErrorCode.CONFLICT,
-        "the live tile \"%s\" (version %d) %s, and both have the variable %s; %s, or else use"
-            + " --keep-both to count the readings of both",
-        duplicate.tile().getTileId(),
-        duplicate.tile().record().getVersion(),
-        duplicate.match().getDescription(),
-        describeCommonVariable(duplicate.tile()),
+    TileProfile tile = duplicate.tile();
+    String remedy =
         switch (duplicate.match()) {
           case UNREADABLE -> "restore or delete it";
           case REPEATED_STEPS ->
               "remove the %d readings that both have from this file"
-                  .formatted(judge.countSharedReadings(upload, duplicate.tile()));
+                  .formatted(judge.countSharedReadings(upload, tile));
           default -> EXPLICIT_REPLACEMENT;
-        });
+        };
+    boolean isCovered =
+        switch (duplicate.match()) {
+          case UNREADABLE -> false;
+          case NEAR_POSITIONS, SAME_GRANULE, SAME_INSTRUMENT -> true;
+          default -> upload.bounds().contains(tile.bounds());
+        };
+    return new InexactDuplicate(tile.getTileId(), isCovered)
+        .createConflict(
+            tile.record().getVersion(),
+            "%s, and both have the variable %s; %s, or else use --keep-both to count the readings of both"
+                .formatted(
+                    duplicate.match().getDescription(), describeCommonVariable(tile), remedy));
   }
 
   private String describeCommonVariable(TileProfile tile) {

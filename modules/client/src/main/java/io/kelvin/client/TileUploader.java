@@ -155,6 +155,7 @@ public final class TileUploader {
                     Coordinators.createRequestId(),
                     contentHash,
                     options.keepBoth())
+            + (options.isDryRun() ? "&dry_run=true" : "")
             + (json.length == 0 ? "" : "&metadata_length=" + json.length);
     // The first conflict names the duplicate, which a second request may then supersede.
     long maxSupersededVersion = 0;

@@ -47,6 +47,7 @@ record DataRoutes(
             .setContentHash(request.getRequiredParameter("content_hash"))
             .setReplace(request.getBooleanParameter("replace", false))
             .setKeepBoth(request.getBooleanParameter("keep_both", false))
+            .setDryRun(request.getBooleanParameter("dry_run", false))
             .setBaseVersion(baseVersion)
             .setMaxSupersededVersion(
                 Math.clamp(

@@ -62,6 +62,14 @@ public record Bounds(
         maxTimeMillis);
   }
 
+  public boolean contains(Bounds other) {
+    return (east - west == 360 || getEastCovering(other) == east)
+        && south <= other.south
+        && north >= other.north
+        && minTimeMillis <= other.minTimeMillis
+        && maxTimeMillis >= other.maxTimeMillis;
+  }
+
   /** Returns the narrowest bounds that contain both. */
   public Bounds union(Bounds other) {
     double eastFromThis = getEastCovering(other);

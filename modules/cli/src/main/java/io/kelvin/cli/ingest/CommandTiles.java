@@ -2,8 +2,14 @@ package io.kelvin.cli.ingest;
 
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
+import io.kelvin.sources.SourceEntry;
 import io.netty.util.collection.LongObjectHashMap;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,13 +22,32 @@ final class CommandTiles {
   private static final int LISTED_AGAIN = 2;
   private static final int ACKNOWLEDGED = 4;
 
-  /** The bits above, by a hash of the tile id; an id takes about 25 bytes. */
-  private final LongObjectHashMap<Integer> statesByHash = new LongObjectHashMap<>();
+  private static final long STATE_MASK = 7;
+
+  /**
+   * The bits above, by a hash of the tile id; an id takes about 25 bytes. With {@code --replace},
+   * the other bits are a hash of the id's first source.
+   */
+  private final LongObjectHashMap<Long> statesByHash = new LongObjectHashMap<>();
+
+  /** The hashes of the identities of archives' members, with {@code --replace}. */
+  private final Set<Long> memberHashes = new HashSet<>();
+
+  /** By the id of a live tile, the sources that could supersede it: their locations by hash. */
+  private final Map<String, Map<Long, String>> successorsById = new HashMap<>();
+
+  private final boolean replace;
+  private long sourceCount;
+  private boolean areSuccessorsKnown;
 
   /** Counts the command's own listing, and the archives whose members are not added yet. */
   private int openListingCount = 1;
 
   private @Nullable String failedListing;
+
+  CommandTiles(boolean replace) {
+    this.replace = replace;
+  }
 
   synchronized void openListing() {
     openListingCount++;
@@ -37,8 +62,61 @@ final class CommandTiles {
     failedListing = failedListing == null ? name : failedListing;
   }
 
-  synchronized void addSource(String tileId) {
-    addState(tileId, hasState(tileId, LISTED) ? LISTED_AGAIN : LISTED);
+  /** A source that is listed repeatedly is no rival of itself. */
+  synchronized void addSource(Source source) {
+    sourceCount++;
+    long sourceHash = replace ? computeHash(source) : 0;
+    for (String tileId : source.listTileIds()) {
+      if (!hasState(tileId, LISTED)) {
+        addState(tileId, sourceHash | LISTED);
+      } else if ((getState(tileId) & ~STATE_MASK) != sourceHash) {
+        addState(tileId, LISTED_AGAIN);
+      }
+    }
+    if (replace && source.member() != null) {
+      memberHashes.add(Sha256.computePrefix(source.getIdentity()));
+    }
+  }
+
+  /** Covers the file, and what its manifest or STAC item states about it. */
+  private static long computeHash(Source source) {
+    SourceEntry entry = source.entry();
+    return Sha256.computePrefix(
+            Arrays.asList(source.getIdentity(), entry.tileId(), entry.time(), entry.asset())
+                .toString())
+        & ~STATE_MASK;
+  }
+
+  /** Returns whether the member at {@code location} is known to be a source. */
+  synchronized boolean containsMember(String location) {
+    return memberHashes.contains(Sha256.computePrefix(location));
+  }
+
+  /** Throws {@link Postponement} until every source has had its first attempt. */
+  synchronized void checkAllAttempted() {
+    if (!areSuccessorsKnown && mayHaveSeveralSources()) {
+      throw new Postponement();
+    }
+  }
+
+  private boolean mayHaveSeveralSources() {
+    return openListingCount > 0 || sourceCount > 1;
+  }
+
+  /** Records that {@code source} has the positions and times of the live tile {@code tileId}. */
+  synchronized void addSuccessor(String tileId, Source source) {
+    successorsById
+        .computeIfAbsent(tileId, _ -> new HashMap<>())
+        .put(computeHash(source), source.getLocation());
+  }
+
+  synchronized boolean hasSuccessors() {
+    return !successorsById.isEmpty();
+  }
+
+  /** Follows the first attempt of every source, in every shard. */
+  synchronized void closeSuccessors() {
+    areSuccessorsKnown = true;
   }
 
   synchronized void addAcknowledgement(String tileId) {
@@ -49,19 +127,34 @@ final class CommandTiles {
     return hasState(tileId, ACKNOWLEDGED);
   }
 
-  /** Returns whether a source has {@code tileId}; throws a conflict if that remains unknown. */
-  synchronized boolean containsTile(String tileId) {
+  /**
+   * Returns whether a source has the id {@code tileId} of a duplicate of {@code source}. Throws a
+   * conflict if that remains unknown, or if another source could supersede the tile too.
+   */
+  synchronized boolean isProtected(String tileId, Source source) {
     if (hasState(tileId, LISTED)) {
       return true;
     }
-    Optional<String> gap = findGap();
-    if (gap.isPresent()) {
+    if (!areSuccessorsKnown && mayHaveSeveralSources()) {
+      addSuccessor(tileId, source);
+      throw new Postponement();
+    }
+    Optional<String> obstacle = findGap().or(() -> findOtherSuccessor(tileId, source));
+    if (obstacle.isPresent()) {
       throw new KelvinException(
           ErrorCode.CONFLICT,
           "the live tile \"%s\" has the same positions and times; --replace does not end it, since %s"
-              .formatted(tileId, gap.get()));
+              .formatted(tileId, obstacle.get()));
     }
     return false;
+  }
+
+  private Optional<String> findOtherSuccessor(String tileId, Source source) {
+    long sourceHash = computeHash(source);
+    return successorsById.getOrDefault(tileId, Map.of()).entrySet().stream()
+        .filter(successor -> successor.getKey() != sourceHash)
+        .findFirst()
+        .map(successor -> successor.getValue() + " has them too; ingest the right one alone");
   }
 
   /** Returns whether {@code tileId} is known to have one source, without waiting. */
@@ -86,10 +179,14 @@ final class CommandTiles {
   }
 
   private boolean hasState(String tileId, int state) {
-    return (statesByHash.getOrDefault(Sha256.computePrefix(tileId), 0) & state) != 0;
+    return (getState(tileId) & state) != 0;
   }
 
-  private void addState(String tileId, int state) {
+  private long getState(String tileId) {
+    return statesByHash.getOrDefault(Sha256.computePrefix(tileId), 0L);
+  }
+
+  private void addState(String tileId, long state) {
     statesByHash.merge(Sha256.computePrefix(tileId), state, (first, second) -> first | second);
   }
 }

@@ -4,19 +4,23 @@ import io.kelvin.cli.console.ByteSize;
 import io.kelvin.cli.console.Terminal;
 import io.kelvin.client.ConflictOptions;
 import io.kelvin.client.TileUploader;
+import io.kelvin.core.DuplicateTile;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
 import io.kelvin.format.TileFormat;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
@@ -63,6 +67,7 @@ public final class IngestPipeline {
   private final IngestReport report;
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final Semaphore threadSlots = new Semaphore(Math.max(THREAD_COUNT, 2 * coreCount));
+  private final Set<List<Long>> postponedTimeRanges = ConcurrentHashMap.newKeySet();
   private volatile @Nullable KelvinException fatalFailure;
 
   /** Once set, each tile is looked up before it is encoded, as it always is for a replace. */
@@ -114,6 +119,47 @@ public final class IngestPipeline {
         .whenComplete((_, _) -> threadSlots.release());
   }
 
+  boolean isReplacing() {
+    return replace;
+  }
+
+  /**
+   * Blocks until a thread is free. The future has the id of a live tile that {@code input} could
+   * supersede as {@code tileId}, if it has the time range of a postponed tile. Prints nothing.
+   */
+  CompletableFuture<Optional<String>> submitDryRun(TileInput input, String tileId) {
+    threadSlots.acquireUninterruptibly();
+    return CompletableFuture.supplyAsync(() -> findDuplicateId(input, tileId), threads)
+        .whenComplete((_, _) -> threadSlots.release());
+  }
+
+  private Optional<String> findDuplicateId(TileInput input, String tileId) {
+    try (var reservation = heapBudget.createReservation()) {
+      checkNoFatalFailure();
+      // A source with a live tile of its own supersedes no other.
+      if (uploader.findTile(tileId).isEmpty()) {
+        TileFormat format = TileFormat.findLatest(uploader.getTileFormatVersion());
+        TileUpload upload = encodeTile(input, format, null, reservation, _ -> {});
+        reservation.shrink(upload.tile().bytes().length);
+        if (postponedTimeRanges.contains(upload.listTimeRange())) {
+          uploader.uploadTile(
+              tileId,
+              upload.tile().bytes(),
+              upload.contentHash(),
+              upload.metadata(),
+              input.getLocation(),
+              ConflictOptions.DRY_RUN);
+        }
+      }
+      return Optional.empty();
+    } catch (RuntimeException | Error failure) {
+      // An unreadable source supersedes nothing, and its own shard reports it.
+      KelvinException error = KelvinException.from(failure);
+      recordFatalFailure(error);
+      return DuplicateTile.parseConflict(error).map(DuplicateTile::tileId);
+    }
+  }
+
   /** Reports a source that gives no tile. */
   void reportFailure(String name, KelvinException failure) {
     report.addExpectedTiles(1);
@@ -139,7 +185,8 @@ public final class IngestPipeline {
         return true;
       }
       checkNoFatalFailure();
-      Function<TileInput.Sender, Map<String, Object>> target = input.prepareUpload(options);
+      Function<TileInput.Sender, Map<String, Object>> target =
+          input.prepareUpload(options, warning -> report.addWarning(tileId, warning));
       int attempt = 1;
       while (!uploadTile(input, target, attempt < MAX_ATTEMPT_COUNT)) {
         attempt++;
@@ -167,7 +214,13 @@ public final class IngestPipeline {
       TileFormat format = TileFormat.findLatest(uploader.getTileFormatVersion());
       String storedHash =
           replace || hasFoundVersionOneTile ? findVersionOneHash(input, format) : null;
-      TileUpload upload = encodeTile(input, format, storedHash, reservation);
+      TileUpload upload =
+          encodeTile(
+              input,
+              format,
+              storedHash,
+              reservation,
+              warning -> report.addWarning(input.getTileId(), warning));
       reservation.shrink(upload.tile().bytes().length);
       checkNoFatalFailure(); // this tile may have waited for the heap of a tile that has failed
       try {
@@ -176,6 +229,9 @@ public final class IngestPipeline {
         report.addAcknowledgement(acknowledgement, upload.tile());
         input.recordVersion(Json.getLong(acknowledgement, "version"));
         return true;
+      } catch (Postponement postponement) {
+        postponedTimeRanges.add(upload.listTimeRange());
+        throw postponement;
       } catch (KelvinException failure) {
         if (!canRetry || failure.getCode() != ErrorCode.CONFLICT) {
           throw failure;
@@ -206,13 +262,12 @@ public final class IngestPipeline {
       TileInput input,
       TileFormat format,
       @Nullable String storedHash,
-      HeapBudget.Reservation reservation) {
+      HeapBudget.Reservation reservation,
+      Consumer<String> warnings) {
     Runnable releaseData = input.stageData();
     cores.acquireUninterruptibly();
     try {
-      TileContent content =
-          input.readData(
-              reservation::reserve, warning -> report.addWarning(input.getTileId(), warning));
+      TileContent content = input.readData(reservation::reserve, warnings);
       return TileUpload.encodeContent(content, input.listOptionsTexts(), format, storedHash);
     } finally {
       cores.release(INITIAL_CORE_COUNT + encodedCount.incrementAndGet() <= coreCount ? 2 : 1);

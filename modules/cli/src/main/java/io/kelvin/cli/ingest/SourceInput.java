@@ -73,9 +73,11 @@ final class SourceInput implements TileInput {
   }
 
   @Override
-  public Function<Sender, Map<String, Object>> prepareUpload(ConflictOptions options) {
-    target = new TileTarget(source, context.commandTiles(), context.uploader(), options);
-    return target::sendTile;
+  public Function<Sender, Map<String, Object>> prepareUpload(
+      ConflictOptions options, Consumer<String> warnings) {
+    var newTarget = new TileTarget(source, context.commandTiles(), context.uploader(), options);
+    target = newTarget;
+    return sender -> newTarget.sendTile(sender, warnings);
   }
 
   @Override

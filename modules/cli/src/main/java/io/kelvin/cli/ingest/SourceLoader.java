@@ -50,11 +50,14 @@ public final class SourceLoader implements SourceListener {
   private final TileSubmitter submitter;
   private final ExecutorService archiveThreads = Executors.newCachedThreadPool();
   private final Semaphore archiveSlots = new Semaphore(MAX_STAGED_ARCHIVE_COUNT);
-  private final CommandTiles commandTiles = new CommandTiles();
+  private final CommandTiles commandTiles;
   private final List<Source> pendingSources = new ArrayList<>();
   private final List<CompletableFuture<?>> runningBatches = new ArrayList<>();
   private final Queue<Source> postponedSources = new ConcurrentLinkedQueue<>();
   private final Queue<PostponedMembers> postponedMembers = new ConcurrentLinkedQueue<>();
+
+  /** With {@code --replace}, the sources of other shards, and the archives that have some. */
+  private final Queue<Source> otherShardSources = new ConcurrentLinkedQueue<>();
 
   /** The members of {@code archive} that wait for the end of the listing, by path. */
   private record PostponedMembers(Source archive, Set<String> paths) {}
@@ -69,6 +72,7 @@ public final class SourceLoader implements SourceListener {
     this.stores = stores;
     this.options = options;
     this.terminal = terminal;
+    commandTiles = new CommandTiles(pipeline.isReplacing());
     fingerprints = new Fingerprints(uploader, terminal);
     var slots = new Semaphore(MAX_STAGED_FILE_COUNT, true);
     submitter =
@@ -195,6 +199,8 @@ public final class SourceLoader implements SourceListener {
       pendingSources.add(source);
     } else if (submitter.announceSource(source)) {
       pendingSources.add(source);
+    } else if (pipeline.isReplacing() && source.failure() == null) {
+      otherShardSources.add(source);
     }
   }
 
@@ -231,6 +237,9 @@ public final class SourceLoader implements SourceListener {
         archive,
         members -> {
           List<Source> selected = members.stream().filter(submitter::announceSource).toList();
+          if (pipeline.isReplacing() && selected.size() < members.size()) {
+            otherShardSources.add(archive);
+          }
           isListed.set(true);
           commandTiles.closeListing();
           return selected;
@@ -251,6 +260,36 @@ public final class SourceLoader implements SourceListener {
           }
           return selected;
         });
+  }
+
+  /** Reads the sources of other shards, one of which may be a rival of a postponed source. */
+  private void compareOtherShards() {
+    for (Source archive : otherShardSources.stream().filter(Source::isArchive).toList()) {
+      startArchiveTask(() -> reportFailure(archive.getLocation(), () -> compareMembers(archive)));
+    }
+    submitter
+        .submitDryRuns(otherShardSources.stream().filter(source -> !source.isArchive()).toList())
+        .join();
+    awaitArchiveTasks();
+  }
+
+  private void compareMembers(Source archive) throws IOException {
+    try (StagingDirectory staging = options.createStaging(archive.getLocation())) {
+      submitter
+          .submitDryRuns(
+              extractMembers(archive, staging).stream()
+                  .filter(
+                      member ->
+                          member.failure() == null
+                              && !options.shard().containsTile(member.getTileId()))
+                  .toList())
+          .join();
+    }
+  }
+
+  private void awaitArchiveTasks() {
+    archiveSlots.acquireUninterruptibly(MAX_STAGED_ARCHIVE_COUNT);
+    archiveSlots.release(MAX_STAGED_ARCHIVE_COUNT);
   }
 
   private static String getPath(Source member) {
@@ -312,8 +351,11 @@ public final class SourceLoader implements SourceListener {
     commandTiles.closeListing();
     flushSources();
     runningBatches.forEach(CompletableFuture::join);
-    archiveSlots.acquireUninterruptibly(MAX_STAGED_ARCHIVE_COUNT);
-    archiveSlots.release(MAX_STAGED_ARCHIVE_COUNT);
+    awaitArchiveTasks();
+    if (commandTiles.hasSuccessors()) {
+      compareOtherShards();
+    }
+    commandTiles.closeSuccessors();
     // Every listing has ended, so no source is postponed again.
     var _ = submitter.submitSources(List.copyOf(postponedSources), _ -> {});
     postponedMembers.forEach(members -> startArchiveTask(() -> reloadArchive(members)));

@@ -32,7 +32,8 @@ public interface TileInput {
    * Precedes the first {@link #stageData}. Returns what sends the tile under its id, with as much
    * of the command's {@code options} as applies to it.
    */
-  default Function<Sender, Map<String, Object>> prepareUpload(ConflictOptions options) {
+  default Function<Sender, Map<String, Object>> prepareUpload(
+      ConflictOptions options, Consumer<String> warnings) {
     return sender -> sender.sendTile(getTileId(), options);
   }
 

@@ -3,6 +3,7 @@ package io.kelvin.cli.ingest;
 import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +34,7 @@ final class TileSubmitter {
 
   /** Counts {@code source} among the command's tiles. Returns whether its shard is this one. */
   boolean announceSource(Source source) {
-    source.listTileIds().forEach(context.commandTiles()::addSource);
+    context.commandTiles().addSource(source);
     if (source.failure() != null
         && (source.isArchive()
             || FileKind.classifyName(source.getFile().getName()) == FileKind.OTHER)) {
@@ -57,6 +58,22 @@ final class TileSubmitter {
       Map<String, Map<String, Object>> liveTiles = findLiveTiles(batch);
       futures.removeIf(CompletableFuture::isDone);
       batch.forEach(source -> futures.add(submitSource(source, liveTiles, postponedSources)));
+    }
+    return CompletableFuture.allOf(futures.toArray(CompletableFuture[]::new));
+  }
+
+  /** Records which live tiles the {@code sources} of other shards could supersede. */
+  CompletableFuture<?> submitDryRuns(Collection<Source> sources) {
+    List<CompletableFuture<?>> futures = new ArrayList<>();
+    for (Source source : sources) {
+      futures.removeIf(CompletableFuture::isDone);
+      futures.add(
+          pipeline
+              .submitDryRun(
+                  new SourceInput(source, context, List.of()), source.listTileIds().getLast())
+              .thenAccept(
+                  tileId ->
+                      tileId.ifPresent(id -> context.commandTiles().addSuccessor(id, source))));
     }
     return CompletableFuture.allOf(futures.toArray(CompletableFuture[]::new));
   }
@@ -101,7 +118,7 @@ final class TileSubmitter {
                 .toList());
     CompletableFuture<?> future =
         pipeline
-            .submitTile(input, context.commandTiles()::containsTile)
+            .submitTile(input, id -> context.commandTiles().isProtected(id, source))
             .thenAccept(
                 isFinished -> {
                   if (!isFinished) {

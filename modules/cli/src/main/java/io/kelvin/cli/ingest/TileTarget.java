@@ -2,13 +2,17 @@ package io.kelvin.cli.ingest;
 
 import io.kelvin.client.ConflictOptions;
 import io.kelvin.client.TileUploader;
+import io.kelvin.core.DryRun;
 import io.kelvin.core.DuplicateTile;
 import io.kelvin.core.ErrorCode;
+import io.kelvin.core.InexactDuplicate;
 import io.kelvin.core.KelvinException;
 import io.kelvin.core.TileMetadata;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -94,11 +98,20 @@ final class TileTarget {
   }
 
   /** Returns the acknowledgement. */
-  Map<String, Object> sendTile(TileInput.Sender sender) {
+  Map<String, Object> sendTile(TileInput.Sender sender, Consumer<String> warnings) {
+    Map<String, String> otherMembers = new LinkedHashMap<>();
     for (int index = 0; !isSettled; index++) {
-      Optional<Map<String, Object>> acknowledgement = tryId(sender, candidateIds.get(index));
+      Optional<Map<String, Object>> acknowledgement =
+          tryId(sender, candidateIds.get(index), otherMembers);
       if (acknowledgement.isPresent()) {
         tileId = candidateIds.get(index);
+        if (index > 0
+            && options.replace()
+            && !acknowledgement.get().containsKey("superseded_tile_ids")) {
+          warnings.accept(
+              "--replace has ended no tile: this member has the id \"%s\", and the tile of its name from %s stays live"
+                  .formatted(tileId, otherMembers.get(candidateIds.getFirst())));
+        }
         return acknowledgement.get();
       }
     }
@@ -120,23 +133,50 @@ final class TileTarget {
   /**
    * Uploads a member as {@code id}, without replacing that id's tile, which another command may
    * commit at any time. Returns nothing if that settles the id, or if another member has it.
+   *
+   * @param otherMembers the locations of the tiles that have its earlier ids, by id; receives that
+   *     of {@code id}
    */
-  private Optional<Map<String, Object>> tryId(TileInput.Sender sender, String id) {
+  private Optional<Map<String, Object>> tryId(
+      TileInput.Sender sender, String id, Map<String, String> otherMembers) {
+    Optional<String> predecessorId = findPossiblePredecessor(otherMembers);
     try {
-      return Optional.of(sender.sendTile(id, new ConflictOptions(false, false, _ -> true)));
+      return Optional.of(
+          sender.sendTile(
+              id,
+              predecessorId.isPresent()
+                  ? ConflictOptions.DRY_RUN
+                  : new ConflictOptions(false, false, _ -> true)));
     } catch (KelvinException failure) {
       if (failure.getCode() != ErrorCode.CONFLICT) {
         throw failure;
       }
+      if (DryRun.isAcceptance(failure)) {
+        commandTiles.checkAllAttempted();
+        throw createAmbiguityConflict(predecessorId.orElseThrow(), otherMembers);
+      }
+      Optional<InexactDuplicate> inexact = InexactDuplicate.parseConflict(failure);
+      if (inexact.isPresent() && !options.keepBoth()) {
+        if (!options.replace()
+            || !inexact.get().isCovered()
+            || !candidateIds.contains(inexact.get().tileId())) {
+          throw failure;
+        }
+        settleId(inexact.get().tileId()); // The member extends or corrects that tile.
+        return Optional.empty();
+      }
       Optional<String> duplicateId =
           DuplicateTile.parseConflict(failure).map(DuplicateTile::tileId);
-      if (duplicateId.isEmpty()) {
-        if (isOwnTile(id, fetchLocation(id).orElseThrow(() -> failure))) {
+      if (duplicateId.isEmpty() && inexact.isEmpty()) {
+        String location = fetchLocation(id).orElseThrow(() -> failure);
+        if (isOwnTile(id, location)) {
           settleId(id);
+        } else {
+          otherMembers.put(id, location);
         }
         return Optional.empty();
       }
-      if (candidateIds.contains(duplicateId.get())) {
+      if (duplicateId.filter(candidateIds::contains).isPresent()) {
         settleId(duplicateId.get()); // The member is that tile's revision.
         return Optional.empty();
       }
@@ -149,5 +189,30 @@ final class TileTarget {
           sender.sendTile(
               id, new ConflictOptions(!options.keepBoth(), options.keepBoth(), isProtected)));
     }
+  }
+
+  /**
+   * Returns a tile of the member's name that {@code --replace} may be meant to end. That of another
+   * source of the command is not.
+   */
+  private Optional<String> findPossiblePredecessor(Map<String, String> otherMembers) {
+    return otherMembers.entrySet().stream()
+        .filter(
+            tile ->
+                options.replace()
+                    && !options.keepBoth()
+                    && !commandTiles.isAcknowledged(tile.getKey())
+                    && !commandTiles.containsMember(tile.getValue()))
+        .map(Map.Entry::getKey)
+        .findFirst();
+  }
+
+  private KelvinException createAmbiguityConflict(String id, Map<String, String> otherMembers) {
+    return new KelvinException(
+        ErrorCode.CONFLICT,
+        ("%s: the live tile \"%s\", from %s, has this member's name but is no duplicate of it. If"
+                + " the member is a revision of a tile, delete that first or pass its id with"
+                + " --tile-id and --replace; to add it as a further tile, omit --replace")
+            .formatted(source.getLocation(), id, otherMembers.get(id)));
   }
 }

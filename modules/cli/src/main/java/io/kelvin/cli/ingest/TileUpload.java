@@ -1,10 +1,14 @@
 package io.kelvin.cli.ingest;
 
+import io.kelvin.core.Bounds;
 import io.kelvin.core.TileMetadata;
 import io.kelvin.format.EncodedTile;
 import io.kelvin.format.TileEncoder;
 import io.kelvin.format.TileFormat;
+import io.kelvin.format.TileIndex;
+import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +40,16 @@ record TileUpload(EncodedTile tile, TileFormat format, String contentHash, TileM
     EncodedTile tile = TileEncoder.encode(content.data(), format);
     return new TileUpload(
         tile, format, computeHash(tile, format, optionsTexts.getFirst()), content.metadata());
+  }
+
+  /** Returns the first and last time in milliseconds, which all exact duplicates share. */
+  List<Long> listTimeRange() {
+    TileIndex index = TileIndex.parse(ByteBuffer.wrap(tile.bytes()));
+    return IntStream.range(0, index.getChunkCount())
+        .mapToObj(index::getBounds)
+        .reduce(Bounds::union)
+        .map(bounds -> List.of(bounds.minTimeMillis(), bounds.maxTimeMillis()))
+        .orElse(List.of());
   }
 
   static boolean isVersionOneHash(String contentHash) {

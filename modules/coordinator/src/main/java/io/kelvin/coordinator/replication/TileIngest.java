@@ -484,6 +484,7 @@ public final class TileIngest {
         .setContentHash(upload.getContentHash())
         .setReplace(upload.getReplace())
         .setKeepBoth(upload.getKeepBoth())
+        .setDryRun(upload.getDryRun())
         .setComparesReplacedLevel(true)
         .setMetadata(metadata)
         .setMaxSupersededVersion(upload.getMaxSupersededVersion())

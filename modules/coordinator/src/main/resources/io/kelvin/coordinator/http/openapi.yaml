@@ -460,7 +460,7 @@ paths:
   /v1/datasets/{name}/uploads:
     post:
       summary: Get URLs to which encoded tiles can be PUT for 15 minutes
-      description: Append the parameters tile_id, content_hash, base_version, request_id and, optionally, replace, keep_both, max_superseded_version and metadata_length to a URL.
+      description: Append the parameters tile_id, content_hash, base_version, request_id and, optionally, replace, keep_both, dry_run, max_superseded_version and metadata_length to a URL.
       x-role: ingest
       parameters: [$ref: "#/components/parameters/Name"]
       responses:
