@@ -30,8 +30,11 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Interleaves compactions with commits, deletions, purges, releases, moves and reloads. Each
@@ -60,9 +63,15 @@ class SegmentModelTest {
   private int conflictCount;
   private int returnedSegmentCount;
 
+  static Stream<Arguments> listSequences() {
+    return LongStream.rangeClosed(1, 8)
+        .boxed()
+        .flatMap(seed -> Stream.of(Arguments.of(seed, false), Arguments.of(seed, true)));
+  }
+
   @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
-  void eachSnapshotHasEachReadingOnce(long seed) throws IOException {
+  @MethodSource("listSequences")
+  void eachSnapshotHasEachReadingOnce(long seed, boolean hasMoves) throws IOException {
     random = new Random(seed);
     catalog =
         TestCatalog.createAtLevel(seed % 2 == 0 ? FeatureLevels.SEGMENTS : FeatureLevels.LATEST, 3);
@@ -70,7 +79,7 @@ class SegmentModelTest {
     commitTile("permanent");
     for (int step = 0; step < 2000; step++) {
       catalog.timeMillis += 1000;
-      switch (random.nextInt(13)) {
+      switch (random.nextInt(hasMoves ? 13 : 12)) {
         case 0, 1, 2 -> commitTile("tile-" + random.nextInt(TILE_ID_COUNT));
         case 3 -> deleteTile("tile-" + random.nextInt(TILE_ID_COUNT));
         case 4 -> planSwap();
@@ -80,7 +89,7 @@ class SegmentModelTest {
         case 8 -> openQuery();
         case 9 -> closeQuery();
         case 10 -> addReplica();
-        case 11 -> moveTile();
+        case 12 -> moveTile();
         default -> reloadState();
       }
       queries.forEach(query -> assertEquals(query.pages(), listPages(query.spec())));
@@ -89,7 +98,7 @@ class SegmentModelTest {
     }
     assertTrue(
         swapCount > 20 && conflictCount > 5, swapCount + " swaps, " + conflictCount + " conflicts");
-    assertEquals(seed % 2 != 0, returnedSegmentCount > 0);
+    assertEquals(hasMoves && seed % 2 != 0, returnedSegmentCount > 0);
   }
 
   private void commitTile(String tileId) {
