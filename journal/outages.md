@@ -40,6 +40,10 @@ That alone made the loss of one of two racks wait 10 minutes (K737). `OutageDete
 | An outage if the present nodes have restarted within the timeout | A rolling restart would delay the repair of a rack that is lost soon after it |
 | **An outage if the survivors are a minority, unless one rack or host without a survivor has all absent nodes** | Chosen |
 
+A second leader has not seen the restarts, so it took every present node for a survivor and began the repair. From feature level 6 on, `NodeRecord.is_in_outage` has
+the first leader's finding until the node is live or its wait has expired. Recording the times of each node's death and return instead would also cover an election
+before the finding, but a power cut stops the leader with the nodes, so their deaths have no recorded time.
+
 ## Maintenance
 
 Its end is in the catalog's running time, which a wrong wall clock cannot advance. A request counts from before its commit, so that two

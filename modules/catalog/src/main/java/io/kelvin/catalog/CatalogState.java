@@ -174,6 +174,7 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
       case SET_MAINTENANCE -> result.setNode(nodes.setMaintenance(command.getSetMaintenance()));
       case SET_UNVERIFIED_REPLICAS ->
           result.setNode(nodes.setUnverifiedReplicas(command.getSetUnverifiedReplicas()));
+      case SET_OUTAGE -> result.setNode(nodes.setOutage(command.getSetOutage()));
       case SET_DRAINING -> result.setNode(nodes.setDraining(command.getSetDraining()));
       case REMOVE_NODE ->
           nodes.removeNode(command.getRemoveNode().getNodeId(), tables.tiles.getReplicaSets());

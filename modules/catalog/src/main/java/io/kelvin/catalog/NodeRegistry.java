@@ -11,6 +11,7 @@ import io.kelvin.protocol.proto.NodeRecord;
 import io.kelvin.protocol.proto.NodeRole;
 import io.kelvin.protocol.proto.SetDraining;
 import io.kelvin.protocol.proto.SetMaintenance;
+import io.kelvin.protocol.proto.SetOutage;
 import io.kelvin.protocol.proto.SetUnverifiedReplicas;
 import io.kelvin.protocol.proto.StoredCatalog;
 import java.util.HashMap;
@@ -152,6 +153,10 @@ final class NodeRegistry {
     return putNode(
         getNode(command.getNodeId()).toBuilder()
             .setFirstUnverifiedBlobId(command.getFirstBlobId()));
+  }
+
+  NodeRecord setOutage(SetOutage command) {
+    return putNode(getNode(command.getNodeId()).toBuilder().setIsInOutage(command.getIsInOutage()));
   }
 
   void removeNode(String nodeId, ReplicaSets replicaSets) {

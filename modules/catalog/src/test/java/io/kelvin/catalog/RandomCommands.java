@@ -45,6 +45,7 @@ import io.kelvin.protocol.proto.SetDatasetDeleted;
 import io.kelvin.protocol.proto.SetDraining;
 import io.kelvin.protocol.proto.SetFingerprints;
 import io.kelvin.protocol.proto.SetMaintenance;
+import io.kelvin.protocol.proto.SetOutage;
 import io.kelvin.protocol.proto.SetUnverifiedReplicas;
 import io.kelvin.protocol.proto.SetUserLimits;
 import io.kelvin.protocol.proto.SliceResult;
@@ -281,6 +282,11 @@ final class RandomCommands {
               ReleaseFiles.newBuilder()
                   .setDataset(dataset)
                   .setLayoutVersion(state.getVersion() - random.nextInt(20)));
+      case SET_OUTAGE ->
+          command.setSetOutage(
+              SetOutage.newBuilder()
+                  .setNodeId("s" + nodeNumber)
+                  .setIsInOutage(random.nextBoolean()));
       case SET_UNVERIFIED_REPLICAS ->
           command.setSetUnverifiedReplicas(
               SetUnverifiedReplicas.newBuilder()

@@ -64,6 +64,48 @@ class OutageTest {
     cluster.assertReplication(2);
   }
 
+  @Test
+  void repairWaitsForEveryLateNodeOfAPowerCutAcrossAnElection() {
+    cluster.ingestTiles(TILE_COUNT);
+    List<FakeNode> lateNodes = cluster.storageNodes.subList(0, 3);
+    cluster.storageNodes.forEach(FakeNode::kill);
+    cluster.electLeader(1);
+    cluster.storageNodes.subList(3, 6).forEach(FakeNode::start);
+    cluster.loop.runFor(60_000);
+    cluster.electLeader(2);
+    cluster.loop.runFor(60_000);
+    lateNodes.subList(1, 3).forEach(FakeNode::start);
+    cluster.loop.runFor(400_000);
+    assertEquals(2 * TILE_COUNT, countFiles());
+    Node lastNode = cluster.getMember(lateNodes.getFirst());
+    assertTrue(cluster.getLeader().membership().isAwaited(lastNode));
+
+    cluster.loop.runFor(180_000);
+    assertFalse(cluster.getLeader().membership().isAwaited(lastNode));
+    cluster.assertReplication(2);
+  }
+
+  @Test
+  void powerCutThatHasEndedDelaysNoRepairAfterAnElection() {
+    cluster.ingestTiles(TILE_COUNT);
+    cluster.storageNodes.forEach(FakeNode::kill);
+    cluster.electLeader(1);
+    cluster.storageNodes.subList(3, 6).forEach(FakeNode::start);
+    cluster.loop.runFor(60_000);
+    cluster.storageNodes.subList(1, 3).forEach(FakeNode::start);
+    cluster.storageNodes.forEach(node -> node.isCopyFailing = true);
+    cluster.loop.runFor(OUTAGE_MILLIS);
+
+    // The wait for node 0 has expired, and node 1 has returned from the power cut.
+    cluster.storageNodes.get(1).kill();
+    cluster.electLeader(2);
+    cluster.storageNodes.forEach(node -> node.isCopyFailing = false);
+    cluster.loop.runFor(30_000);
+    for (FakeNode node : cluster.storageNodes.subList(0, 2)) {
+      assertFalse(cluster.getLeader().membership().isInRepairGrace(cluster.getMember(node)));
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({"4, false", "4, true", "5, false", "5, true"})
   void repairDoesNotWaitForALostRack(int lostCount, boolean isLeaderLost) {

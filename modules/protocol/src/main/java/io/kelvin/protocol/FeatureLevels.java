@@ -39,6 +39,9 @@ public final class FeatureLevels {
   /** Node records mark the replicas that have yet to be read in full. */
   public static final int UNVERIFIED_REPLICAS = 6;
 
+  /** Node records mark the late nodes of a power cut. */
+  public static final int OUTAGE_RECORDS = 6;
+
   /** Storage nodes confirm the chunks of one member of a segment. */
   public static final int MEMBER_CONFIRMATION = 6;
 

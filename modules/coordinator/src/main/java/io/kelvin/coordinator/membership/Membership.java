@@ -21,6 +21,7 @@ import io.kelvin.protocol.proto.RegisterNode;
 import io.kelvin.protocol.proto.RemoveNode;
 import io.kelvin.protocol.proto.SetDraining;
 import io.kelvin.protocol.proto.SetMaintenance;
+import io.kelvin.protocol.proto.SetOutage;
 import io.kelvin.protocol.proto.SetUnverifiedReplicas;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -588,6 +589,20 @@ public final class Membership implements Admission.ComputeNodes {
     // A node whose repair has begun is no sign of a power cut.
     OutageDetector.markAbsentNodes(
         getNodes(node -> node.isStorage() && (node.isLive() || isInRepairGrace(node))));
+    if (term.getCatalog().getFeatureLevel() >= FeatureLevels.OUTAGE_RECORDS) {
+      getNodes(node -> node.isOutageRecorded != (node.isInOutage && node.isAwaited))
+          .forEach(node -> recordOutage(node, !node.isOutageRecorded));
+    }
+  }
+
+  /** Sets NodeRecord.is_in_outage, since a later leader cannot see which nodes have restarted. */
+  private void recordOutage(Node node, boolean isInOutage) {
+    node.isOutageRecorded = isInOutage;
+    SetOutage.Builder command =
+        SetOutage.newBuilder().setNodeId(node.getId()).setIsInOutage(isInOutage);
+    term.logFailure(
+        term.submit(Command.newBuilder().setSetOutage(command)),
+        "recording the outage of node " + node.getId());
   }
 
   private void setState(Node node, Node.State state) {

@@ -53,6 +53,9 @@ public final class Node {
   /** Whether {@link OutageDetector} has found a power cut since the node was live. */
   boolean isInOutage;
 
+  /** NodeRecord.is_in_outage, from the submission of its command on. */
+  boolean isOutageRecorded;
+
   /** NodeRecord.first_unverified_blob_id, from the submission of its command on. */
   long firstUnverifiedBlobId;
 
@@ -79,6 +82,8 @@ public final class Node {
     isAbsentSinceEarlierTerm = state == State.DEAD;
     availableSinceMillis = nowMillis;
     firstUnverifiedBlobId = record.getFirstUnverifiedBlobId();
+    isInOutage = record.getIsInOutage();
+    isOutageRecorded = isInOutage;
   }
 
   public NodeInfo getInfo() {
