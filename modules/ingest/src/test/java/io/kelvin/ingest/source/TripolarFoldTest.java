@@ -106,7 +106,10 @@ class TripolarFoldTest {
         var tile =
             new TileData(
                 shape,
-                createColumn("lat", shape, Arrays.stream(originals).mapToDouble(i -> i / period)),
+                createColumn(
+                    "lat",
+                    shape,
+                    Arrays.stream(originals).mapToDouble(i -> Math.floorDiv(i, period))),
                 createColumn("lon", shape, Arrays.stream(originals).mapToDouble(i -> i % period)),
                 PackedColumn.ofTime(new long[1], Strides.PER_TILE),
                 List.of(createColumn("u", shape, Arrays.stream(originals).asDoubleStream())));
@@ -126,7 +129,8 @@ class TripolarFoldTest {
     var tile =
         new TileData(
             Shape.ofRows(ROW_COUNT, COLUMN_COUNT),
-            createColumn("lat", Arrays.stream(cells).mapToDouble(cell -> cell / COLUMN_COUNT)),
+            createColumn(
+                "lat", Arrays.stream(cells).mapToDouble(cell -> Math.floorDiv(cell, COLUMN_COUNT))),
             createColumn(
                 "lon", Arrays.stream(cells).mapToDouble(cell -> cell % COLUMN_COUNT % period * 36)),
             PackedColumn.ofTime(new long[1], Strides.PER_TILE),
