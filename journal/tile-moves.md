@@ -34,8 +34,24 @@ All were weighed by reasoning, and none was measured at full size.
 - 400 random seeds of the compaction simulation at feature level 6 passed, and none reached a move: no seed loses both copies of a segment in the second before its release.
   `TileMoveTest`, `SegmentModelTest` and two scenarios cover them instead.
 
+## Every way out of the catalog
+
+A tester (a model) showed that the first design had guarded only one of the ways in which a file leaves the catalog (K768 to K770).
+
+| A file leaves by | With chunks of a retained tile |
+|---|---|
+| A release | `RedundancyCheck` has read the present files of all its members, counting or not |
+| The purge of its last counting member, before or after its retirement | It is retired, or stays so. The segments of one `Expire` share a layout version. Identifying all garbage while any tile is under-replicated was rejected: on full disks, repair would wait for space that waits for repair |
+| A move, while it has no replica | It is retired, since damaged or unrecorded copies can exist |
+| The same, between a restore and `enable-collection` | It is forgotten. Nearly all such files were deleted long ago, and their release would read every segment. The audit requires `replica_count` listed copies instead, which it does not read in full |
+| The purge of the dataset's last tile | It has none |
+
+Whether a late segment needs a confirmation is a set of blob ids in the catalog. A version in the segment's row was the alternative, but a purge or a release removes the row, and the
+files must outlast it. `EnableCollection` names the ids that its audit has counted, so that it confirms no segment that was adopted or released meanwhile.
+
 ## Not done
 
+- Below feature level 6 a purge still removes a segment that an adopted tile has left, since those logs must replay as they did.
 - `fetch-backup` still needs `--allow-incomplete` while a whole rack is down. That cannot be otherwise with two racks: either may have taken changes alone while the
   other was down, and the remaining one has no record of it. With three racks the same holds once a change was acknowledged within one rack, which the leader permits.
 - `under_replicated_tile_count`, `unavailable_tile_count` and the refusals of `drain`, `maintenance` and `remove-node` count a segment as one tile. They are 0 exactly when the

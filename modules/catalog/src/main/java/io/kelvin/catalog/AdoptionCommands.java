@@ -167,6 +167,13 @@ record AdoptionCommands(
             .addAllMemberEndVersions(
                 Collections.nCopies(content.getMemberVersionsCount(), Segment.PURGED));
     tiles.getSegments().addSegment(dataset, new Segment(stored.build()));
+    // Without an intact copy, the node of the damaged one is unknown.
+    int lastNodeNumber = Arrays.stream(nodeNumbers).max().orElse(Integer.MAX_VALUE);
+    if (blobIds.isCollectionEnabled()
+        && blobIds.needsConfirmation(content.getBlobId(), lastNodeNumber)
+        && content.getMemberVersionsList().stream().anyMatch(history::isLostInRestore)) {
+      blobIds.markUnconfirmed(content.getBlobId());
+    }
   }
 
   private void moveOwnFile(TileMove move, long version) {
@@ -178,11 +185,18 @@ record AdoptionCommands(
     if (!tile.isCompacted()) {
       tiles.retireFile(tile, version);
     }
-    // A deleted file would count as an unavailable tile until collection is enabled.
-    if (tile.hasFile() && tiles.getReplicas(tile).length == 0) {
+    if (tile.hasFile() && !needsRelease(tiles.getReplicas(tile))) {
       tiles.releaseFiles(List.of(tile));
       blobIds.markReleased(tile.getBlobId());
     }
+  }
+
+  /**
+   * A file without a replica can still have damaged copies, or one on a node that returns. Until
+   * collection is enabled it is more likely deleted, and the audit of enable-collection covers it.
+   */
+  private boolean needsRelease(int[] replicaNodeNumbers) {
+    return replicaNodeNumbers.length > 0 || blobIds.isCollectionEnabled();
   }
 
   /** Collects the changes of the segments, so that each is copied once. */
@@ -206,9 +220,7 @@ record AdoptionCommands(
     }
   }
 
-  /**
-   * Only a release forgets a segment with replicas, after its members' other files are verified.
-   */
+  /** Retires a segment that its last member leaves; its release verifies the other files. */
   private void updateSegment(Segment segment, Map<Long, Long> endVersions, long version) {
     SegmentTable segments = tiles.getSegments();
     if (segment.getRetiredVersion() != 0) {
@@ -218,7 +230,7 @@ record AdoptionCommands(
       segments.replaceSegment(segment, segment.withRetiredVersion(0).withEndVersions(endVersions));
     } else if (segment.getLastEndVersion() != Segment.PURGED
         && segment.withEndVersions(endVersions).getLastEndVersion() == Segment.PURGED
-        && segments.getReplicas(segment).length > 0) {
+        && needsRelease(segments.getReplicas(segment))) {
       segments.replaceSegment(segment, segment.withRetiredVersion(version));
     } else {
       segments.setEndVersions(segment, endVersions);

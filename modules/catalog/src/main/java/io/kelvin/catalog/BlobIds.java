@@ -1,5 +1,6 @@
 package io.kelvin.catalog;
 
+import io.kelvin.protocol.proto.EnableCollection;
 import io.kelvin.protocol.proto.Lineage;
 import io.kelvin.protocol.proto.ReserveBlobRange;
 import io.kelvin.protocol.proto.StoredCatalog;
@@ -48,6 +49,12 @@ final class BlobIds {
   /** A confirmation covers no id that another copy of the catalog reserves after it. */
   private long confirmedEndId;
 
+  /**
+   * The segments that were adopted after a confirmation, with tiles that the backup lacks. They
+   * need another one on whichever node they are, and also once the catalog has forgotten them.
+   */
+  private final NavigableSet<Long> unconfirmedSegmentIds = new TreeSet<>();
+
   private final List<Catalog.Allocation> allocations = new ArrayList<>();
 
   long reserveRange(ReserveBlobRange command, long runningTimeMillis) {
@@ -87,6 +94,7 @@ final class BlobIds {
     isGenerationEnded = true;
     isCollectionDisabled = true;
     lastConfirmedNodeNumber = 0;
+    unconfirmedSegmentIds.clear();
   }
 
   boolean isGenerationEnded() {
@@ -140,8 +148,18 @@ final class BlobIds {
     return !isCollectionDisabled;
   }
 
-  void enableCollection(int confirmedNodeNumber) {
+  void markUnconfirmed(long segmentId) {
+    unconfirmedSegmentIds.add(segmentId);
+  }
+
+  boolean isUnconfirmed(long segmentId) {
+    return unconfirmedSegmentIds.contains(segmentId);
+  }
+
+  void enableCollection(EnableCollection command) {
     isCollectionDisabled = false;
+    command.getConfirmedSegmentIdsList().forEach(unconfirmedSegmentIds::remove);
+    int confirmedNodeNumber = command.getLastConfirmedNodeNumber();
     if (confirmedNodeNumber > 0) {
       lastConfirmedNodeNumber = confirmedNodeNumber;
       confirmedEndId = nextId;
@@ -150,7 +168,9 @@ final class BlobIds {
 
   /** Returns whether another catalog may have acknowledged this blob on the given node. */
   boolean needsConfirmation(long blobId, int nodeNumber) {
-    return (nodeNumber > lastConfirmedNodeNumber || blobId >= confirmedEndId) && isForeign(blobId);
+    return isUnconfirmed(blobId)
+        || ((nodeNumber > lastConfirmedNodeNumber || blobId >= confirmedEndId)
+            && isForeign(blobId));
   }
 
   boolean isForeign(long blobId) {
@@ -173,6 +193,7 @@ final class BlobIds {
   boolean isInCollectionRange(long blobId, int nodeNumber) {
     return !isCollectionDisabled
         && !isDeletionDelayed(blobId)
+        && !isUnconfirmed(blobId)
         && (isReleased(blobId) || (blobId < watermark && !needsConfirmation(blobId, nodeNumber)));
   }
 
@@ -185,7 +206,7 @@ final class BlobIds {
   }
 
   void save(StoredCatalog.Builder stored) {
-    stored.addAllReleasedBlobIds(releasedIds);
+    stored.addAllReleasedBlobIds(releasedIds).addAllUnconfirmedSegmentIds(unconfirmedSegmentIds);
     stored
         .addAllGenerationIds(generationIds)
         .setIsGenerationEnded(isGenerationEnded)
@@ -204,6 +225,7 @@ final class BlobIds {
 
   void load(StoredCatalog stored) {
     releasedIds.addAll(stored.getReleasedBlobIdsList());
+    unconfirmedSegmentIds.addAll(stored.getUnconfirmedSegmentIdsList());
     generationIds.addAll(stored.getGenerationIdsList());
     isGenerationEnded = stored.getIsGenerationEnded();
     ownIds.addBounds(stored.getOwnBlobIdBoundsList());

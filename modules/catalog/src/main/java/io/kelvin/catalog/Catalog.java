@@ -169,8 +169,9 @@ public interface Catalog {
   boolean isLostInRestore(long version);
 
   /**
-   * Returns whether the segment has a member that a restore has lost, and a replica on a node whose
-   * unknown tiles no operator has confirmed.
+   * Returns whether the segment has a member that a restore has lost, and whose deletion no
+   * operator has confirmed. A segment from a node that joined late keeps that state after its
+   * removal.
    */
   boolean hasUnconfirmedTiles(long segmentBlobId);
 

@@ -203,9 +203,7 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
       case EXPIRE -> applyExpire(command, retentionTime, result);
       case ADVANCE_WATERMARK ->
           tables.blobIds.advanceWatermark(command.getAdvanceWatermark().getBlobId());
-      case ENABLE_COLLECTION ->
-          tables.blobIds.enableCollection(
-              command.getEnableCollection().getLastConfirmedNodeNumber());
+      case ENABLE_COLLECTION -> tables.blobIds.enableCollection(command.getEnableCollection());
       case PUT_USER -> tables.users.putUser(command.getPutUser().getUser());
       case REMOVE_USER -> tables.users.removeUser(command.getRemoveUser().getName());
       case SET_USER_LIMITS ->
@@ -475,6 +473,9 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
 
   @Override
   public boolean hasUnconfirmedTiles(long segmentBlobId) {
+    if (tables.blobIds.isUnconfirmed(segmentBlobId)) {
+      return true;
+    }
     SegmentTable segments = tables.tiles.getSegments();
     Segment segment = segments.findSegment(segmentBlobId);
     return segment != null

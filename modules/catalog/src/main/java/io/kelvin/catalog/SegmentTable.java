@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -113,29 +114,61 @@ final class SegmentTable {
     replaceSegment(segment, segment.withReplicaSetId(replicaSets.intern(nodeNumbers)));
   }
 
+  void setEndVersion(Tile member, long endVersion) {
+    for (Segment segment : member.getFiles().findSegmentsOf(member.getVersion())) {
+      setEndVersions(segment, Map.of(member.getVersion(), endVersion));
+    }
+  }
+
   /**
-   * Records the end or the purge of a compacted tile. Removes and returns the segments that have no
-   * retained member afterwards.
+   * Removes and returns the segments in which no member counts after the purge. With {@code
+   * layoutVersion}, one that has chunks of a retained tile is retired at that version instead, so
+   * that only a release forgets it.
    */
-  List<Segment> setEndVersion(Tile member, long endVersion) {
+  List<Segment> purgeMember(Tile member, @Nullable LongSupplier layoutVersion) {
     List<Segment> removed = new ArrayList<>();
     for (Segment segment : member.getFiles().findSegmentsOf(member.getVersion())) {
-      if (!setEndVersions(segment, Map.of(member.getVersion(), endVersion))) {
+      Segment changed = segment.withEndVersions(Map.of(member.getVersion(), Segment.PURGED));
+      if (changed.getLastEndVersion() != Segment.PURGED) {
+        replaceSegment(segment, changed);
+      } else if (layoutVersion == null || !hasOtherRetainedMember(segment, member)) {
+        removeSegment(segment);
         removed.add(segment);
+      } else if (segment.getRetiredVersion() != 0) {
+        replaceSegment(segment, changed);
+      } else {
+        long version = layoutVersion.getAsLong();
+        member.getFiles().setVersion(version);
+        replaceSegment(segment, changed.withRetiredVersion(version));
       }
     }
     return removed;
   }
 
-  /** Returns false if no member counts afterwards, in which case it has removed the segment. */
-  boolean setEndVersions(Segment segment, Map<Long, Long> endVersionsByMember) {
+  private static boolean hasOtherRetainedMember(Segment segment, Tile member) {
+    return IntStream.range(0, segment.getMemberCount())
+        .mapToLong(segment::getMemberVersion)
+        .anyMatch(
+            version ->
+                version != member.getVersion()
+                    && member.owner().dataset().findTile(version) != null);
+  }
+
+  /** Removes and returns the segments of a dataset that has no retained tile. */
+  List<Segment> removeSegmentsOf(Dataset dataset) {
+    List<Segment> removed = dataset.files().getSegments().streamSegments().toList();
+    removed.forEach(this::removeSegment);
+    return removed;
+  }
+
+  /** Removes the segment if no member counts afterwards. */
+  void setEndVersions(Segment segment, Map<Long, Long> endVersionsByMember) {
     Segment changed = segment.withEndVersions(endVersionsByMember);
     if (changed.getLastEndVersion() == Segment.PURGED) {
       removeSegment(segment);
-      return false;
+    } else {
+      replaceSegment(segment, changed);
     }
-    replaceSegment(segment, changed);
-    return true;
   }
 
   private void updateCounts(Segment segment, int delta) {

@@ -3,6 +3,7 @@ package io.kelvin.catalog;
 import io.kelvin.core.Bounds;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
+import io.kelvin.protocol.FeatureLevels;
 import io.kelvin.protocol.proto.AddReplicas;
 import io.kelvin.protocol.proto.AddTile;
 import io.kelvin.protocol.proto.BlobCopy;
@@ -18,6 +19,7 @@ import io.kelvin.protocol.proto.TileRecord;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
@@ -249,6 +251,15 @@ final class TileCommands {
   /** Purges a bounded number of the tiles that no version from {@code oldestVersion} on sees. */
   void purgeTiles(long oldestVersion, int exactPurgeCount, CommandResult.Builder result) {
     long repackCount = tiles.getRepackCount();
+    long startVersion = history.getVersion();
+    // The segments that one command retires share a version, and so a release.
+    LongSupplier layoutVersion =
+        nodes.getFeatureLevel() < FeatureLevels.TILE_MOVES
+            ? null
+            : () ->
+                history.getVersion() == startVersion
+                    ? history.incrementLayoutVersion()
+                    : history.getVersion();
     for (Tile tile; (tile = tiles.findPurgeable(oldestVersion)) != null; ) {
       // Repacking a block takes milliseconds, so one command does only a few.
       if (result.getPurgedTilesCount() >= MAX_PURGED_TILE_COUNT
@@ -258,7 +269,7 @@ final class TileCommands {
       }
       result.addPurgedTiles(describePurge(tile.getBlobId(), tiles.getReplicas(tile)));
       history.recordPurge(tile.getTileIdHash(), tile.getEndVersion(), exactPurgeCount);
-      for (Segment segment : tiles.purge(tile)) {
+      for (Segment segment : tiles.purge(tile, layoutVersion)) {
         result.addPurgedTiles(
             describePurge(segment.getBlobId(), tiles.getSegments().getReplicas(segment)));
       }

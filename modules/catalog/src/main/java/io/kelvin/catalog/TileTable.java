@@ -21,6 +21,7 @@ import java.util.OptionalLong;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -334,12 +335,12 @@ final class TileTable {
 
   /**
    * Removes the tile that {@link #findPurgeable} returned, and returns the segments that go with
-   * it.
+   * it. See {@link SegmentTable#purgeMember} for {@code layoutVersion}.
    */
-  List<Segment> purge(Tile tile) {
+  List<Segment> purge(Tile tile, @Nullable LongSupplier layoutVersion) {
     endedTiles.remove();
     updateCounts(tile, -1);
-    List<Segment> removedSegments = segments.setEndVersion(tile, Segment.PURGED);
+    List<Segment> removedSegments = segments.purgeMember(tile, layoutVersion);
     tile.getFiles().removeRetiredTile(tile.getBlobId());
     blobIndex.remove(Hashes.hashBlobId(tile.getBlobId()), tile.getHandle());
     tileIdIndex.remove(tile.getTileIdHash(), tile.getHandle());
@@ -347,6 +348,9 @@ final class TileTable {
     block.markPurged(tile.row());
     if (block.getPurgedCount() * 2 > block.getRowCount()) {
       repackBlock(tile.owner());
+    }
+    if (tile.owner().dataset().blocks().isEmpty()) {
+      removedSegments.addAll(segments.removeSegmentsOf(tile.owner().dataset()));
     }
     return removedSegments;
   }

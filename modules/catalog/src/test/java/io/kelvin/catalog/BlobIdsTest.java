@@ -3,6 +3,7 @@ package io.kelvin.catalog;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.kelvin.protocol.proto.EnableCollection;
 import io.kelvin.protocol.proto.ReserveBlobRange;
 import io.kelvin.protocol.proto.StoredCatalog;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,7 +24,7 @@ class BlobIdsTest {
     ids.endGeneration();
     long firstId = ids.reserveRange(ReserveBlobRange.getDefaultInstance(), 0);
     assertEquals(wasRestored, ids.needsConfirmation(150, 1));
-    ids.enableCollection(1);
+    ids.enableCollection(EnableCollection.newBuilder().setLastConfirmedNodeNumber(1).build());
     assertEquals(!wasRestored, ids.isInCollectionRange(150, 1));
     ids.advanceWatermark(firstId);
     assertTrue(ids.isInCollectionRange(150, 1));

@@ -10,7 +10,11 @@ import io.kelvin.coordinator.term.LayoutPins;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.protocol.FeatureLevels;
 import io.kelvin.protocol.LeaderMethods;
+import io.kelvin.protocol.proto.Command;
 import io.kelvin.protocol.proto.CommitUploadRequest;
+import io.kelvin.protocol.proto.DeleteTile;
+import io.kelvin.protocol.proto.HeartbeatRequest;
+import io.kelvin.protocol.proto.HeartbeatResponse;
 import io.kelvin.protocol.proto.Lineage;
 import io.kelvin.protocol.proto.QueryPhase;
 import io.kelvin.protocol.proto.RecoverSliceRequest;
@@ -19,6 +23,7 @@ import io.kelvin.protocol.proto.TileUpload;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** Runs the restores again with the command move_tiles, and adds the recoveries that need it. */
@@ -51,6 +56,110 @@ final class TileMoveTest extends SegmentAdoptionTest {
     assertTrue(message.contains("--delete-tiles 1 "), message);
     enableCollection(1);
     assertFalse(cluster.catalog.hasUnconfirmedTiles(segmentId));
+  }
+
+  @Test
+  void unconfirmedSegmentKeepsThatStateAfterADrainAndAReload() throws IOException {
+    long segmentId = adoptSegmentOfDrainedNodes();
+    cluster.replaceCatalog(captureCatalog());
+    cluster.loop.runFor(3_000);
+    assertTrue(cluster.catalog.hasUnconfirmedTiles(segmentId));
+    assertStoredUntilConfirmation(segmentId, false);
+  }
+
+  @Test
+  void unconfirmedSegmentOutlivesThePurgeOfItsKnownTiles() throws IOException {
+    long segmentId = adoptSegmentOfDrainedNodes();
+    tiles.subList(0, 2).forEach(this::deleteTile);
+    assertStoredUntilConfirmation(segmentId, true);
+  }
+
+  @Test
+  void unconfirmedSegmentOutlivesItsRelease() throws IOException {
+    long segmentId = adoptSegmentOfDrainedNodes();
+    submitSwap(List.of(segmentId), writeSegment(tiles.subList(0, 2), 0, 1, 2, 3));
+    assertStoredUntilConfirmation(segmentId, true);
+  }
+
+  @Test
+  void tilesOfARetiredSegmentAreInTheConfirmedNumber() throws IOException {
+    long segmentId = adoptSegmentOfDrainedNodes();
+    try (LayoutPins.Pin _ = cluster.getLeader().term().getLayoutPins().pinLayout(DATASET)) {
+      submitSwap(List.of(segmentId), writeSegment(tiles.subList(0, 2), 0, 1, 2, 3));
+      assertStoredUntilConfirmation(segmentId, false);
+    }
+  }
+
+  @Test
+  void lateNodeIsRecognizedByTheMembersOfItsSegments() throws IOException {
+    byte[] backup = captureCatalog();
+    ingestTile("later");
+    long knownId = writeSegment(tiles.subList(0, 2), 0, 1, 2, 3);
+    long laterId = writeSegment(tiles.subList(2, 3), 0, 1, 2, 3);
+    swapFiles(getTileIds(), knownId, laterId);
+    cluster.storageNodes.forEach(node -> node.tiles.clear());
+    restoreBackup(backup);
+    enableCollection(0);
+
+    FakeNode node = cluster.addStorageNode("host-2");
+    // The leader refuses the fake's own heartbeats, which have no sample.
+    node.lineage = Lineage.newBuilder().setClusterId(1).build();
+    List.of(knownId, laterId).forEach(blobId -> addFile(node, blobId));
+    startNode(node);
+    String message = cluster.awaitFailure(ErrorCode.UNAVAILABLE, sendSample(node, laterId));
+    assertTrue(message.contains("Keep the directory"), message);
+    startNode(node);
+    assertEquals(
+        cluster.catalog.getLineage(),
+        cluster.await(sendSample(node, laterId, knownId)).getLineage());
+  }
+
+  @Test
+  void purgeKeepsASegmentThatALiveTileHasLeft() {
+    TileRecord live = tiles.getFirst();
+    long leftoverId = writeSegment(List.of(live), 0, 1, 2, 3);
+    swapFiles(List.of(live.getBlobId()), leftoverId);
+    long segmentId = writeSegment(tiles, 0, 1, 2, 3);
+    swapFiles(List.of(leftoverId, tiles.getLast().getBlobId()), segmentId);
+    deleteTile(tiles.getLast());
+    List<FakeNode> holders = List.copyOf(cluster.storageNodes);
+    holders.forEach(FakeNode::kill);
+    FakeNode staleNode = cluster.addStorageNode("host-2");
+    staleNode.kill();
+    cluster.loop.runFor(AbsenceTimeouts.RESTART_MILLIS + 5_000);
+    addFile(staleNode, leftoverId);
+    startNode(staleNode);
+    cluster.loop.runFor(COLLECTION_MILLIS);
+    assertEquals(Set.of(leftoverId), getFileIds(live));
+    assertTrue(cluster.catalog.findTileByBlobId(tiles.getLast().getBlobId()).isEmpty());
+
+    holders.forEach(this::startNode);
+    cluster.loop.runFor(COLLECTION_MILLIS);
+    loseFile(leftoverId);
+    assertEquals(Set.of(segmentId), getFileIds(live));
+    holders.forEach(node -> assertTrue(node.tiles.contains(segmentId)));
+  }
+
+  @Test
+  void damagedSegmentStaysUntilTheFilesOfItsMovedTilesAreVerified() {
+    long leftoverId = writeSegment(tiles, 0, 1, 2, 3);
+    swapFiles(getTileIds(), leftoverId);
+    long segmentId = writeSegment(tiles, 0, 1, 2, 3);
+    swapFiles(List.of(leftoverId), segmentId);
+    isSalvagePossible = false;
+    List<FakeNode> holders = List.copyOf(cluster.storageNodes);
+    holders.forEach(node -> node.quarantinedTiles.add(segmentId));
+    loseFile(segmentId);
+    FakeNode staleNode = cluster.addStorageNode("host-2");
+    addFile(staleNode, leftoverId);
+    startNode(staleNode);
+
+    cluster.loop.runFor(COLLECTION_MILLIS);
+    tiles.forEach(tile -> assertEquals(Set.of(leftoverId), getFileIds(tile)));
+    holders.forEach(node -> assertEquals(Set.of(segmentId), node.quarantinedTiles));
+    addFile(holders.getFirst(), leftoverId);
+    cluster.loop.runFor(COLLECTION_MILLIS);
+    holders.forEach(node -> assertEquals(Set.of(), node.quarantinedTiles));
   }
 
   @Test
@@ -218,6 +327,67 @@ final class TileMoveTest extends SegmentAdoptionTest {
     assertTrue(
         cluster.await(cluster.callLeader(LeaderMethods.RECOVER_SLICE, poll)).hasLostResult());
     assertDriverHasPresentLayout(query);
+  }
+
+  /** Returns a segment with one tile that the backup lacks, on nodes of the first confirmation. */
+  private long adoptSegmentOfDrainedNodes() throws IOException {
+    byte[] backup = captureCatalog();
+    ingestTile("later");
+    long segmentId = writeSegment(tiles, 0, 1, 2, 3);
+    swapFiles(getTileIds(), segmentId);
+    cluster.storageNodes.forEach(node -> node.tiles.remove(segmentId));
+    // Its confirmation reserves a range above the segment's id.
+    writeSegment(tiles.subList(2, 3), 0);
+    restoreBackup(backup);
+    enableCollection(1);
+    List<FakeNode> lateNodes =
+        List.of(cluster.addStorageNode("host-2"), cluster.addStorageNode("host-3"));
+    for (FakeNode node : lateNodes) {
+      addFile(node, segmentId);
+      startNode(node);
+    }
+    cluster.loop.runFor(5_000);
+    for (FakeNode node : lateNodes) {
+      cluster.await(cluster.getLeader().membership().setDraining(cluster.getMember(node), true));
+    }
+    // A fake node cannot copy a segment.
+    for (FakeNode node : cluster.storageNodes.subList(0, 2)) {
+      addFile(node, segmentId);
+      startNode(node);
+    }
+    cluster.loop.runFor(COLLECTION_MILLIS);
+    lateNodes.forEach(node -> assertEquals(Set.of(), node.tiles));
+    return segmentId;
+  }
+
+  private void assertStoredUntilConfirmation(long segmentId, boolean isForgotten) {
+    cluster.loop.runFor(COLLECTION_MILLIS);
+    assertEquals(isForgotten, cluster.catalog.findSegment(segmentId).isEmpty());
+    cluster.storageNodes.subList(0, 2).forEach(node -> assertTrue(node.tiles.contains(segmentId)));
+    String message = awaitRefusal(0);
+    assertTrue(message.contains("--delete-tiles 1 "), message);
+    enableCollection(1);
+    assertFalse(cluster.catalog.hasUnconfirmedTiles(segmentId));
+    assertEquals(!isForgotten, cluster.getStoredBlobIds().contains(segmentId));
+  }
+
+  /** Returns the response to the second heartbeat, which follows the leader's reads. */
+  private CompletableFuture<HeartbeatResponse> sendSample(FakeNode node, Long... blobIds) {
+    HeartbeatRequest heartbeat =
+        HeartbeatRequest.newBuilder()
+            .setInfo(node.getInfo())
+            .addAllSampleBlobIds(List.of(blobIds))
+            .build();
+    cluster.awaitFailure(
+        ErrorCode.UNAVAILABLE, cluster.callLeader(LeaderMethods.HEARTBEAT, heartbeat));
+    cluster.loop.runFor(1_000);
+    return cluster.callLeader(LeaderMethods.HEARTBEAT, heartbeat);
+  }
+
+  private void deleteTile(TileRecord tile) {
+    DeleteTile.Builder deletion =
+        DeleteTile.newBuilder().setDataset(DATASET).setTileId(tile.getTileId());
+    cluster.await(cluster.getLeader().term().submit(Command.newBuilder().setDeleteTile(deletion)));
   }
 
   /** The segment is lost before the release of its inputs, and after the query's acceptance. */

@@ -14,6 +14,7 @@ import io.kelvin.coordinator.membership.Permission;
 import io.kelvin.coordinator.membership.RollbackCheck;
 import io.kelvin.coordinator.query.QueryService;
 import io.kelvin.coordinator.replication.Replication;
+import io.kelvin.coordinator.replication.SampledSegments;
 import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.planner.Calibrator;
@@ -79,7 +80,7 @@ public record LeaderServices(
 
     return new LeaderServices(
         term,
-        new LineageCheck(term),
+        new LineageCheck(term, heartbeat -> SampledSegments.findRetainedMember(term, heartbeat)),
         rollbackCheck,
         backups,
         membership,

@@ -14,6 +14,9 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,10 +27,22 @@ import org.slf4j.LoggerFactory;
 public final class LineageCheck {
   private static final Logger LOG = LoggerFactory.getLogger(LineageCheck.class);
 
+  private static final long SEARCH_RETRY_DELAY_MILLIS = 10_000;
+
+  private record SegmentSearch(
+      long incarnation, long startMillis, CompletableFuture<Boolean> result) {}
+
+  private final LeaderTerm term;
   private final Catalog catalog;
+  private final Function<HeartbeatRequest, CompletableFuture<Boolean>> memberFinder;
+  private final Map<String, SegmentSearch> searchesByNodeId = new HashMap<>();
   private final Map<String, Long> refusedIncarnations = new HashMap<>();
 
-  public LineageCheck(LeaderTerm term) {
+  /** {@code memberFinder} returns whether a sampled file is a segment with a retained tile. */
+  public LineageCheck(
+      LeaderTerm term, Function<HeartbeatRequest, CompletableFuture<Boolean>> memberFinder) {
+    this.term = term;
+    this.memberFinder = memberFinder;
     catalog = term.getCatalog();
   }
 
@@ -74,6 +89,31 @@ public final class LineageCheck {
     return new KelvinException(ErrorCode.UNAVAILABLE, message);
   }
 
+  /**
+   * A backup from before a compaction knows its segments only by their members. The search can
+   * outlast a heartbeat, so this fails with UNAVAILABLE until it has a result.
+   */
+  private boolean hasRetainedMember(HeartbeatRequest heartbeat) {
+    String nodeId = heartbeat.getInfo().getNodeId();
+    long incarnation = heartbeat.getInfo().getIncarnation();
+    SegmentSearch search = searchesByNodeId.get(nodeId);
+    if (search == null
+        || search.incarnation() != incarnation
+        || (search.result().isCompletedExceptionally()
+            && term.getMillis() - search.startMillis() >= SEARCH_RETRY_DELAY_MILLIS)) {
+      search = new SegmentSearch(incarnation, term.getMillis(), memberFinder.apply(heartbeat));
+      searchesByNodeId.put(nodeId, search);
+      term.logFailure(search.result(), "reading the files of the unregistered node " + nodeId);
+    }
+    if (search.result().state() != Future.State.SUCCESS) {
+      throw new KelvinException(
+          ErrorCode.UNAVAILABLE,
+          "the leader has yet to read the files of node %s, which has no file 'lineage'"
+              .formatted(nodeId));
+    }
+    return search.result().resultNow();
+  }
+
   private Optional<String> findRefusalReason(HeartbeatRequest heartbeat, Lineage lineage) {
     Lineage recorded = heartbeat.getLineage();
     String remedy =
@@ -84,12 +124,23 @@ public final class LineageCheck {
       boolean isRecognized =
           heartbeat.getSampleBlobIdsCount() == 0
               || heartbeat.getSampleBlobIdsList().stream()
-                  .anyMatch(blobId -> catalog.findTile(blobId).isPresent());
-      return isRecognized
-          ? Optional.empty()
-          : Optional.of(
-              "the catalog knows none of %d tiles in its data directory%s"
-                  .formatted(heartbeat.getSampleBlobIdsCount(), remedy));
+                  .anyMatch(
+                      blobId ->
+                          catalog.findTile(blobId).isPresent()
+                              || catalog.findTileByBlobId(blobId).isPresent());
+      boolean wasRestored = lineage.getEarlierGenerationIdsCount() > 0;
+      if (isRecognized || (wasRestored && hasRetainedMember(heartbeat))) {
+        return Optional.empty();
+      }
+      return Optional.of(
+          "the catalog knows none of %d tiles in its data directory%s"
+              .formatted(
+                  heartbeat.getSampleBlobIdsCount(),
+                  wasRestored
+                      ? ". They can be the only copies of tiles that were acknowledged after the"
+                          + " restored backup. Keep the directory until a later backup has been"
+                          + " restored, or their files have been ingested again"
+                      : remedy));
     }
     if (recorded.getClusterId() != lineage.getClusterId()) {
       return Optional.of(

@@ -78,6 +78,9 @@ final class CollectionAudit {
   /** The files that may be deleted only after a confirmation. */
   final NavigableSet<Long> unconfirmedIds = new TreeSet<>();
 
+  /** The adopted segments whose unknown members have been counted. */
+  final Set<Long> unconfirmedSegmentIds = new TreeSet<>();
+
   private final LeaderTerm term;
   private final Catalog catalog;
   private final ReplicaSets replicaSets;
@@ -109,6 +112,7 @@ final class CollectionAudit {
         .thenRun(() -> files.getFiles().forEach(this::queueFile))
         .thenCompose(
             _ -> StaleSegments.visitSegments(term, catalog.getDatasetNames(), this::addSegment))
+        .thenRun(this::addRetiredSegments)
         .thenCompose(
             _ ->
                 new QueueWorker<>(term, unreadFiles::poll, this::readFile)
@@ -139,10 +143,22 @@ final class CollectionAudit {
     if (file.streamNodes()
         .anyMatch(node -> catalog.needsConfirmation(file.blobId(), node.getNumber()))) {
       unconfirmedIds.add(file.blobId());
+      if (catalog.hasUnconfirmedTiles(file.blobId())) {
+        unconfirmedSegmentIds.add(file.blobId());
+      }
       unreadFiles.add(file);
     } else if (!catalog.isCollectionEnabled()) {
       unreadFiles.add(file);
     }
+  }
+
+  private void addRetiredSegments() {
+    catalog.findDatasetsWithRetiredFiles().stream()
+        .flatMap(dataset -> catalog.listUnreleasedSwaps(dataset).stream())
+        .flatMap(swap -> swap.inputBlobIds().stream())
+        .filter(catalog::hasUnconfirmedTiles)
+        .flatMap(blobId -> catalog.findSegment(blobId).stream())
+        .forEach(this::addSegment);
   }
 
   /** A rewrite of the segment drops the members that do not count in it. */
@@ -151,6 +167,9 @@ final class CollectionAudit {
     boolean isUnconfirmed = catalog.hasUnconfirmedTiles(blobId);
     if (!isUnconfirmed && catalog.isCollectionEnabled()) {
       return;
+    }
+    if (isUnconfirmed) {
+      unconfirmedSegmentIds.add(blobId);
     }
     IntStream.range(0, segment.getMemberEndVersionsCount())
         .filter(index -> segment.getMemberEndVersions(index) == 0)

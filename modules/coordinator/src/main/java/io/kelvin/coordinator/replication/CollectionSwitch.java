@@ -88,6 +88,10 @@ final class CollectionSwitch {
         .thenCompose(
             result -> {
               checkRetainedTiles(result);
+              // The catalog marks no segment before the first confirmation.
+              if (term.getCatalog().isCollectionEnabled()) {
+                command.addAllConfirmedSegmentIds(result.unconfirmedSegmentIds);
+              }
               return confirmDeletion(result, confirmedTileCount);
             })
         .thenCompose(_ -> term.submit(request.setEnableCollection(command)));

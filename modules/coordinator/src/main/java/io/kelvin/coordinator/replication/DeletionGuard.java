@@ -157,11 +157,13 @@ public final class DeletionGuard {
                 node.getInfo(),
                 blobIds,
                 // Above the watermark a delayed commit could still name the blob; the inventory
-                // deletes it later. A recorded replica needs no confirmation by an operator.
+                // deletes it later. A recorded replica needs no confirmation by an operator, unless
+                // it has tiles that the catalog lacks.
                 blobId ->
                     catalog.isCollectable(blobId, node.getNumber())
                         || (blobId < catalog.getCollectionWatermark()
-                            && catalog.needsConfirmation(blobId, node.getNumber()))));
+                            && catalog.needsConfirmation(blobId, node.getNumber())
+                            && !catalog.hasUnconfirmedTiles(blobId))));
   }
 
   /**
@@ -294,7 +296,7 @@ public final class DeletionGuard {
                   .collect(Collectors.toSet())));
     }
     return new SegmentReader(term)
-        .readCopy(blobId, node)
+        .readCopy(blobId, node.getInfo())
         .thenCompose(
             segment ->
                 segment

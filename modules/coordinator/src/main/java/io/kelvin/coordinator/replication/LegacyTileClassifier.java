@@ -112,7 +112,8 @@ final class LegacyTileClassifier {
       index =
           index.exceptionallyCompose(
               _ ->
-                  new SegmentReader(term).readIndex(file.getBlobId(), node, file.getIndexLength()));
+                  new SegmentReader(term)
+                      .readIndex(file.getBlobId(), node.getInfo(), file.getIndexLength()));
     }
     return index;
   }

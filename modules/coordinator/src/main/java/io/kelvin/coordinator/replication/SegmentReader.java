@@ -1,7 +1,6 @@
 package io.kelvin.coordinator.replication;
 
 import io.kelvin.catalog.Catalog;
-import io.kelvin.coordinator.membership.Node;
 import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
@@ -13,6 +12,7 @@ import io.kelvin.protocol.BlobMethods;
 import io.kelvin.protocol.PackedBox;
 import io.kelvin.protocol.proto.BlobId;
 import io.kelvin.protocol.proto.BlobKind;
+import io.kelvin.protocol.proto.NodeInfo;
 import io.kelvin.protocol.proto.ReadBlobsRequest;
 import io.kelvin.protocol.proto.SegmentContent;
 import io.kelvin.protocol.proto.TileRecord;
@@ -46,7 +46,7 @@ record SegmentReader(LeaderTerm term) {
   }
 
   /** Returns nothing for a tile's file. Fails with CORRUPT_DATA if the description is damaged. */
-  CompletableFuture<Optional<FoundSegment>> readCopy(long blobId, Node node) {
+  CompletableFuture<Optional<FoundSegment>> readCopy(long blobId, NodeInfo node) {
     return readPrefix(blobId, node, TileIndex.PREFIX_LENGTH, TileIndex::getIndexLength)
         .thenCompose(length -> readIndex(blobId, node, length))
         .thenCompose(
@@ -64,7 +64,7 @@ record SegmentReader(LeaderTerm term) {
                                     blobId, index, SegmentDescription.parse(index, bytes)))));
   }
 
-  CompletableFuture<TileIndex> readIndex(long blobId, Node node, int indexLength) {
+  CompletableFuture<TileIndex> readIndex(long blobId, NodeInfo node, int indexLength) {
     return readPrefix(blobId, node, indexLength, TileIndex::parseValidated);
   }
 
@@ -98,7 +98,7 @@ record SegmentReader(LeaderTerm term) {
   }
 
   private <T> CompletableFuture<T> readPrefix(
-      long blobId, Node node, int length, Function<ByteBuffer, T> parser) {
+      long blobId, NodeInfo node, int length, Function<ByteBuffer, T> parser) {
     BlobId blob = BlobMessages.createTileId(blobId);
     return readRange(
         blobId,
@@ -109,7 +109,7 @@ record SegmentReader(LeaderTerm term) {
   }
 
   private <T> CompletableFuture<T> readRange(
-      long blobId, Node node, long offset, int length, Function<ByteBuffer, T> parser) {
+      long blobId, NodeInfo node, long offset, int length, Function<ByteBuffer, T> parser) {
     ReadBlobsRequest request =
         ReadBlobsRequest.newBuilder()
             .setKind(BlobKind.BLOB_KIND_TILE)
@@ -127,7 +127,7 @@ record SegmentReader(LeaderTerm term) {
                   throw new KelvinException(
                       ErrorCode.UNAVAILABLE,
                       "node %s cannot read %d bytes at offset %d of blob %016x"
-                          .formatted(node.getId(), length, offset, blobId));
+                          .formatted(node.getNodeId(), length, offset, blobId));
                 }
                 return parser.apply(bytes);
               }

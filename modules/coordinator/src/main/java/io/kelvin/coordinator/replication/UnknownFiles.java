@@ -144,7 +144,7 @@ final class UnknownFiles {
 
   private CompletableFuture<Identity> readCopy(StoredFile file, Node node) {
     return new SegmentReader(term)
-        .readCopy(file.blobId(), node)
+        .readCopy(file.blobId(), node.getInfo())
         .thenApply(found -> found.<Identity>map(SegmentFile::new).orElseGet(TileFile::new));
   }
 
