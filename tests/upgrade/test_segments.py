@@ -26,9 +26,12 @@ def test_segments_are_read_repaired_and_rewritten(
     segment_paths = [path for path, content in contents.items() if get_format_version(content) == format_version]
     assert segment_paths
     shutil.rmtree(tile_directory)
+    options = ["--set", f"max_feature_level={LATEST_FEATURE_LEVEL}"]
     if catalog_source == "backup":
         cluster.restore_backup(release_data.backup_file)
-    with cluster.run_nodes("--set", f"max_feature_level={LATEST_FEATURE_LEVEL}") as client:
+        # The files of a restored catalog stay for this long after enable-collection.
+        options += ["--set", "upload_timeout_seconds=30"]
+    with cluster.run_nodes(*options) as client:
         wait_for(lambda: cluster.get_status()["feature_level"] == LATEST_FEATURE_LEVEL, "the feature level has risen")
         assert_stored_results(client, release_data)
         assert_tiles(client, release_data)
