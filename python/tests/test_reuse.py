@@ -170,14 +170,12 @@ def test_dataset_is_emptied_and_filled_with_the_same_tile_ids(client, tmp_path):
 
 def test_cache_limit_of_zero_keeps_nothing(tmp_path):
     cluster = LocalCluster(select_distribution(), tmp_path / "cluster")
-    with cluster.run_nodes("--compute", "1", "--set", "node.cache_bytes=0") as client:
+    # A read that is hedged at a second replica would count twice in bytes_read.
+    replica_options = ["--storage", "1", "--set", "replica_count=1"]
+    with cluster.run_nodes("--compute", "1", "--set", "node.cache_bytes=0", *replica_options) as client:
         generate_tiles(cluster, "swath", "0:10")
-        query = create_query("swath")
-        full_runs = [run_query(client, query | {"cache": False})[1] for _ in range(3)]
-        runs = [run_query(client, query)[1] for _ in range(4)]
-        # A hedged read adds to bytes_read, so the minimum is the input's size.
-        assert min(stats["bytes_read"] for stats in runs) == min(stats["bytes_read"] for stats in full_runs)
-        for stats in runs:
-            assert stats["bytes_cached"] == stats["bytes_reused"] == stats["bytes_kept"] == 0
+        first_stats, stats = (run_query(client, create_query("swath"))[1] for _ in range(2))
+        assert stats["bytes_read"] == first_stats["bytes_read"]
+        assert stats["bytes_cached"] == stats["bytes_reused"] == stats["bytes_kept"] == 0
         files = [path for name in ("cache", "states") for path in cluster.directory.glob(f"data/compute-*/{name}")]
         assert sum(path.stat().st_size for path in files) == 0
