@@ -7,6 +7,7 @@ import pytest
 import xarray as xr
 from clusters.base import select_distribution
 from clusters.local import LocalCluster
+from clusters.waiting import wait_for
 
 AGGREGATES = {
     "readings": {"op": "count"},
@@ -170,10 +171,11 @@ def test_dataset_is_emptied_and_filled_with_the_same_tile_ids(client, tmp_path):
 
 def test_cache_limit_of_zero_keeps_nothing(tmp_path):
     cluster = LocalCluster(select_distribution(), tmp_path / "cluster")
-    # A read that is hedged at a second replica would count twice in bytes_read.
-    replica_options = ["--storage", "1", "--set", "replica_count=1"]
-    with cluster.run_nodes("--compute", "1", "--set", "node.cache_bytes=0", *replica_options) as client:
+    with cluster.run_nodes("--compute", "1", "--set", "node.cache_bytes=0") as client:
         generate_tiles(cluster, "swath", "0:10")
+        # A read that is hedged at the second replica would count twice in bytes_read.
+        cluster.kill_processes([cluster.list_process_ids()["storage-2"]])
+        wait_for(lambda: any(node["state"] == "dead" for node in cluster.get_status()["nodes"]), "storage-2 is dead")
         first_stats, stats = (run_query(client, create_query("swath"))[1] for _ in range(2))
         assert stats["bytes_read"] == first_stats["bytes_read"]
         assert stats["bytes_cached"] == stats["bytes_reused"] == stats["bytes_kept"] == 0
