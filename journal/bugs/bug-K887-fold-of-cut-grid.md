@@ -5,4 +5,4 @@
 - **Cause.** Only the pivots -4 to 4 were tried.
 - **Fix.** The positions of the edge row are hashed, and each coincidence with a nearby row counts for its pivot. Every pivot applies that has more than two matches and over a quarter of the possible ones.
 - **Cost.** One hash table for each edge of a tile with 2-D positions; not timed. A cut that leaves at most two matches in its edge row keeps those cells twice.
-- **Tests.** `TripolarFoldTest.keepsEachCellOnceInRolledOrCutColumns`.
+- **Tests.** `TripolarFoldTest.keepsEachCellOnceInRolledOrCutColumns`. `keepsEachCellOnceInCutWithOneMirroredCell` shows the open case as an expected failure.

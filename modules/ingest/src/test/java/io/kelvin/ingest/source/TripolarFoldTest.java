@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.kelvin.core.FootprintColumns;
+import io.kelvin.fakes.KnownBugs;
 import io.kelvin.format.PackedColumn;
 import io.kelvin.format.PackedType;
 import io.kelvin.format.Packing;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.Test;
 class TripolarFoldTest {
   private static final int COLUMN_COUNT = 12;
   private static final int ROW_COUNT = 6;
+  private static final int CUT_PERIOD = 72;
 
   private final List<String> warnings = new ArrayList<>();
 
@@ -88,38 +90,54 @@ class TripolarFoldTest {
     assertEquals(List.of(), warnings);
   }
 
+  /** As {@link #createOriginals}, for a range of the 72 columns of a grid. */
+  private static int[] createCutOriginals(int span, int firstColumn, int columnCount) {
+    int[] originals = new int[ROW_COUNT * columnCount];
+    for (int cell = 0; cell < originals.length; cell++) {
+      int row = cell / columnCount;
+      int column = (firstColumn + cell % columnCount) % CUT_PERIOD;
+      int mirrorRow = 2 * (ROW_COUNT - 1) - span - row;
+      originals[cell] =
+          Math.min(
+              row * CUT_PERIOD + column,
+              mirrorRow * CUT_PERIOD + Math.floorMod(-column, CUT_PERIOD));
+    }
+    return originals;
+  }
+
+  private static TileData createCutTile(int[] originals) {
+    Shape shape = Shape.ofRows(ROW_COUNT, originals.length / ROW_COUNT);
+    return new TileData(
+        shape,
+        createColumn(
+            "lat", shape, Arrays.stream(originals).mapToDouble(i -> Math.floorDiv(i, CUT_PERIOD))),
+        createColumn("lon", shape, Arrays.stream(originals).mapToDouble(i -> i % CUT_PERIOD)),
+        PackedColumn.ofTime(new long[1], Strides.PER_TILE),
+        List.of(createColumn("u", shape, Arrays.stream(originals).asDoubleStream())));
+  }
+
   @Test
   void keepsEachCellOnceInRolledOrCutColumns() {
-    int period = 72;
     for (int span = 0; span < 4; span++) {
       for (int[] range : new int[][] {{20, 72}, {31, 72}, {19, 45}, {31, 36}, {65, 50}}) {
-        int columnCount = range[1];
-        int[] originals = new int[ROW_COUNT * columnCount];
-        for (int cell = 0; cell < originals.length; cell++) {
-          int row = cell / columnCount;
-          int column = (range[0] + cell % columnCount) % period;
-          int mirrorRow = 2 * (ROW_COUNT - 1) - span - row;
-          originals[cell] =
-              Math.min(row * period + column, mirrorRow * period + Math.floorMod(-column, period));
-        }
-        Shape shape = Shape.ofRows(ROW_COUNT, columnCount);
-        var tile =
-            new TileData(
-                shape,
-                createColumn(
-                    "lat",
-                    shape,
-                    Arrays.stream(originals).mapToDouble(i -> Math.floorDiv(i, period))),
-                createColumn("lon", shape, Arrays.stream(originals).mapToDouble(i -> i % period)),
-                PackedColumn.ofTime(new long[1], Strides.PER_TILE),
-                List.of(createColumn("u", shape, Arrays.stream(originals).asDoubleStream())));
+        int[] originals = createCutOriginals(span, range[0], range[1]);
         assertArrayEquals(
             Arrays.stream(originals).distinct().sorted().toArray(),
-            listKept(tile, originals),
+            listKept(createCutTile(originals), originals),
             "span " + span + ", columns " + Arrays.toString(range));
       }
     }
     assertEquals(List.of(), warnings);
+  }
+
+  @Test
+  void keepsEachCellOnceInCutWithOneMirroredCell() {
+    int[] originals = createCutOriginals(1, 36, 30);
+    KnownBugs.expectFailure(
+        "K887",
+        listKept(createCutTile(originals), originals).length
+            > Arrays.stream(originals).distinct().count(),
+        "the only mirrored cell of a cut grid is kept twice");
   }
 
   @Test
