@@ -138,20 +138,23 @@ def test_archives_share_a_member_name(cluster: LocalCluster, client: kelvin.Clie
 def test_members_of_different_days_never_replace_each_other(
     client: kelvin.Client, server: FileServer, tmp_path: Path, url_pattern: str, worker_count: int
 ) -> None:
-    def ingest_day(day: int, member: Path) -> None:
+    def ingest_day(day: int, member: Path) -> bool:
+        """Return whether `replace` was a conflict."""
         url_path = url_pattern.format(day)
         write_archive(server.directory / url_path.partition("?")[0], member, "data.nc")
         try:
             client.ingest(tmp_path.name, f"{server.url}/{url_path}", replace=True)
         except kelvin.IngestError as error:
-            if "is no duplicate" not in str(error):
+            if error.code != "conflict" or "is no duplicate" not in str(error):
                 raise
             client.ingest(tmp_path.name, f"{server.url}/{url_path}")
+            return True
+        return False
 
-    for value in (1, 2):
+    for value, expected_conflict_count in ((1, 3), (2, 0)):
         members = [write_granule(tmp_path / f"{day}.nc", day, value) for day in range(4)]
         with ThreadPoolExecutor(worker_count) as workers:
-            list(workers.map(ingest_day, range(4), members))
+            assert sum(workers.map(ingest_day, range(4), members)) == expected_conflict_count
         assert sum_by_day(client, tmp_path.name) == dict.fromkeys(range(4), value * PIXEL_COUNT)
 
 

@@ -98,6 +98,7 @@ class ListingsTest implements SourceListener {
     readManifest("", false);
     readManifest("# granules\n", false);
     assertEquals(List.of(), entries);
+    assertEquals(List.of(), failures);
   }
 
   @Test
