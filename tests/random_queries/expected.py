@@ -17,10 +17,18 @@ _VARIABLE_NAMES = {"sst", "ice", "red", "nir", "radiance", "wide", "quality", "f
 _LOCAL_OPERATIONS = ("percentile", "median", "variance")
 _VARIANCE_CELL_COUNT = 40
 _MAX_VARIANCE_READING_COUNT = 2000
+_POSITION_LIMITS = {"lat": (-90, 90), "lon": (-180, 360)}
+_MAX_DECODING_ERROR_DEGREES = 1e-12
 
 
 def read_tiles(paths: Sequence[Path]) -> list[Readings]:
-    return [reference.read_tile(path, _VARIABLE_NAMES) for path in paths]
+    """A packed position on a limit is valid, although -9000000 * 1e-5 decodes to -90.00000000000001."""
+    tiles = [reference.read_tile(path, _VARIABLE_NAMES) for path in paths]
+    for tile in tiles:
+        for name, limits in _POSITION_LIMITS.items():
+            clamped = np.clip(tile[name], *limits)
+            tile[name] = np.where(np.abs(clamped - tile[name]) < _MAX_DECODING_ERROR_DEGREES, clamped, tile[name])
+    return tiles
 
 
 def find_differences(query: Query, tiles: Sequence[Readings], result: xr.Dataset) -> Iterator[str]:
