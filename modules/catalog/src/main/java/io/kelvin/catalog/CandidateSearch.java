@@ -36,45 +36,59 @@ record CandidateSearch(TileTable tiles, Dataset dataset, DuplicateJudge judge) {
           .thenComparingDouble(RankedTile::similarity)
           .thenComparingLong(ranked -> ranked.tile().getVersion());
 
-  List<TileProfile> findForUpload(TileProfile upload, CommitTile commit) {
-    List<Tile> found = findByPositions(upload);
-    found.addAll(tiles.getSampleIndex().findNearTiles(commit, upload.bounds()));
-    found.addAll(tiles.getSampleIndex().findUnsampledTiles(commit, upload.bounds()));
+  /** Returns only tiles up to {@code lastVersion}. */
+  List<TileProfile> findForUpload(TileProfile upload, CommitTile commit, long lastVersion) {
+    LevelFilter filter = createFilter(upload);
+    SampleIndex index = tiles.getSampleIndex();
+    List<Tile> found = findByPositions(upload, filter);
+    found.addAll(index.findNearTiles(commit, upload.bounds(), filter::includesHandle));
+    found.addAll(index.findUnsampledTiles(commit, upload.bounds(), filter::includesHandle));
+    found.removeIf(other -> other.getVersion() > lastVersion);
     return selectCandidates(
-        upload, found, findOverlapping(upload.getSearchBounds(), Long.MAX_VALUE));
+        upload, found, findOverlapping(upload.getSearchBounds(), lastVersion + 1, filter));
   }
 
   /** Returns only tiles with a lower version than {@code tile}. */
   List<TileProfile> findEarlier(TileProfile tile) {
     long version = tile.record().getVersion();
-    List<Tile> found = findByPositions(tile);
+    LevelFilter filter = createFilter(tile);
+    List<Tile> found = findByPositions(tile, filter);
     found.removeIf(other -> other.getVersion() >= version);
-    return selectCandidates(tile, found, findOverlapping(tile.getSearchBounds(), version));
+    return selectCandidates(tile, found, findOverlapping(tile.getSearchBounds(), version, filter));
   }
 
-  /** Returns the tiles that may have exactly the positions and times of {@code tile}. */
-  List<TileProfile> findEqual(TileProfile tile) {
-    return selectCandidates(tile, findByPositions(tile), List.of());
+  /** Returns the tiles up to {@code lastVersion} that may have the positions of {@code tile}. */
+  List<TileProfile> findEqual(TileProfile tile, long lastVersion) {
+    List<Tile> found = findByPositions(tile, createFilter(tile));
+    found.removeIf(other -> other.getVersion() > lastVersion);
+    return selectCandidates(tile, found, List.of());
   }
 
-  private List<Tile> findByPositions(TileProfile tile) {
+  private LevelFilter createFilter(TileProfile tile) {
+    return new LevelFilter(tiles, judge.getLevels().mapLevelHashes(tile));
+  }
+
+  private List<Tile> findByPositions(TileProfile tile, LevelFilter filter) {
     PositionIndex index = tiles.getPositionIndex();
     String name = dataset.summary().getName();
     List<Tile> found =
         new ArrayList<>(
             index.findUnhashedTiles(name, tile.record().getReadingCount(), tile.bounds()));
-    tile.positionHash().ifPresent(hash -> found.addAll(index.findByPositionHash(name, hash)));
+    tile.positionHash()
+        .ifPresent(
+            hash -> found.addAll(index.findByPositionHash(name, hash, filter::includesHandle)));
     return found;
   }
 
   /** Returns the tiles below {@code endVersion}, the most similar first. */
-  private List<Tile> findOverlapping(Bounds bounds, long endVersion) {
+  private List<Tile> findOverlapping(Bounds bounds, long endVersion, LevelFilter filter) {
     Queue<RankedTile> mostSimilar = new PriorityQueue<>(SIMILARITY_ORDER);
     for (NumberedBlock owner : dataset.blocks().headMap(endVersion).values()) {
       owner
           .block()
           .visitLiveRows(
               bounds,
+              row -> filter.includesRow(owner, row),
               (other, row) -> {
                 if (owner.block().getVersion(row) < endVersion
                     && Overlap.intersects(bounds, other)) {

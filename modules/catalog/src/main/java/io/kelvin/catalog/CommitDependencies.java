@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Tells which commits can invalidate the acceptance of another. The leader decides on a commit only
  * once those have been applied, and all others stay concurrent. A command that only ends tiles
- * invalidates nothing that AddTile does not check.
+ * invalidates nothing that AddTile does not check, and {@link PendingUpload} orders duplicates.
  */
 public final class CommitDependencies {
   private final CommitTile commit;
@@ -30,7 +30,9 @@ public final class CommitDependencies {
             commit.getMetadata().getDeclarationsList(), commit.getMetadata().getSourcesList());
     Bounds bounds = commit.getVariablesCount() == 0 ? null : UploadChecks.validateSummary(commit);
     profile =
-        bounds == null || !commit.hasPositionHash() ? null : TileProfile.ofUpload(commit, bounds);
+        bounds == null || !commit.hasPositionHash() || !commit.getReplace()
+            ? null
+            : TileProfile.ofUpload(commit, bounds);
     commit.getVariablesList().forEach(info -> unitsByName.put(info.getName(), info.getUnits()));
     for (VariableSource variable : commit.getMetadata().getSourcesList()) {
       sourcesByName.put(variable.getName(), variable.getSource());
@@ -42,13 +44,14 @@ public final class CommitDependencies {
     CommitTile other = earlier.commit;
     return commit.getDataset().equals(other.getDataset())
         && (commit.getTileId().equals(other.getTileId())
-            || mayDuplicate(earlier.profile)
+            || (commit.getReplace() && other.getReplace() && mayShareGroup(earlier.profile))
             || declarations.contradicts(earlier.declarations)
             || other.getVariablesList().stream().anyMatch(this::hasOtherUnits)
             || other.getMetadata().getSourcesList().stream().anyMatch(this::hasOtherSource));
   }
 
-  private boolean mayDuplicate(@Nullable TileProfile other) {
+  /** Two replacements must not each record a group of the same tiles. */
+  private boolean mayShareGroup(@Nullable TileProfile other) {
     return !commit.getKeepBoth()
         && profile != null
         && other != null

@@ -36,6 +36,9 @@ public final class CommitPolicy {
   public record MissingComparisons(List<CompareTilesRequest> requests)
       implements CommitDecision, DuplicateReport {}
 
+  /** The call is to be repeated once {@code predecessor}, a possible duplicate, has ended. */
+  public record AwaitedUpload(PendingUpload predecessor) implements CommitDecision {}
+
   /** The tile is no duplicate of an earlier one, or has ended. */
   public record NoDuplicate() implements DuplicateReport {}
 
@@ -51,8 +54,15 @@ public final class CommitPolicy {
     this.checks = checks;
   }
 
+  /** Decides on an upload that is the only pending one, and is compared with all live tiles. */
+  CommitDecision decideCommit(CommitTile commit, List<TileComparison> comparisons) {
+    return decideCommit(
+        commit, new PendingUpload(commit, Long.MAX_VALUE - 1, List.of()), comparisons);
+  }
+
   /** Fails with CONFLICT, INVALID_INPUT or REFUSED if the upload is rejected. */
-  public CommitDecision decideCommit(CommitTile commit, List<TileComparison> comparisons) {
+  public CommitDecision decideCommit(
+      CommitTile commit, PendingUpload pending, List<TileComparison> comparisons) {
     Tile acknowledged = checks.findAcknowledged(commit);
     if (acknowledged != null) {
       return new KnownTile(tiles.toRecord(acknowledged));
@@ -60,10 +70,10 @@ public final class CommitPolicy {
     Bounds bounds = UploadChecks.validateSummary(commit);
     checks.checkDatasetCount(commit);
     AddTile.Builder outcome = AddTile.newBuilder().setTile(commit);
-    Dataset dataset = tiles.getDatasets().get(commit.getDataset());
-    if (dataset == null) {
-      return acceptTile(outcome.build(), List.of());
-    }
+    Dataset dataset =
+        Objects.requireNonNullElseGet(
+            tiles.getDatasets().get(commit.getDataset()),
+            () -> new Dataset(new DatasetSummary(commit.getDataset())));
     // Even a replacement must not give the names of the tile that it ends to other sources.
     dataset.summary().checkSources(commit, List.of());
     List<TileOverlap> overlaps = List.of();
@@ -73,13 +83,36 @@ public final class CommitPolicy {
         replaced != null
             && replaced.getDetails().contentHash().equals(commit.getContentHash())
             && !checks.replacesMetadata(commit);
-    if (bounds != null && commit.hasPositionHash() && !commit.getKeepBoth() && !isRestoration) {
-      DuplicateRules rules = new DuplicateRules(tiles, dataset, commit, bounds, comparisons);
-      if (!rules.getMissingComparisons().isEmpty()) {
-        return new MissingComparisons(rules.getMissingComparisons());
+    boolean mayConflict = !commit.getKeepBoth() && !isRestoration;
+    if (bounds != null
+        && commit.hasPositionHash()
+        && (mayConflict || !pending.getPredecessors().isEmpty())) {
+      TileProfile upload = TileProfile.ofUpload(commit, bounds);
+      Set<String> auxiliaryNames = Set.copyOf(commit.getMetadata().getAuxiliaryNamesList());
+      DuplicateJudge judge =
+          new DuplicateJudge(dataset.summary(), upload, auxiliaryNames, comparisons);
+      PredecessorCheck predecessors = new PredecessorCheck(tiles, judge, upload, pending);
+      DuplicateRules rules =
+          mayConflict
+              ? new DuplicateRules(
+                  tiles,
+                  dataset,
+                  commit,
+                  upload,
+                  judge,
+                  pending.getLastVersion(),
+                  predecessors.getCommittedTiles())
+              : null;
+      if (!judge.getMissingComparisons().isEmpty()) {
+        return new MissingComparisons(judge.getMissingComparisons());
       }
-      rules.addOutcome(outcome);
-      overlaps = rules.getOverlaps();
+      if (predecessors.getAwaitedUpload() != null) {
+        return new AwaitedUpload(predecessors.getAwaitedUpload());
+      }
+      if (rules != null) {
+        rules.addOutcome(outcome);
+        overlaps = rules.getOverlaps();
+      }
     }
     if (replaced != null) {
       outcome.addEndedBlobIds(replaced.getBlobId());

@@ -145,6 +145,9 @@ final class DatasetSummary {
    * Returns whether {@code info} and all tiles that ever had its variable have at most one value.
    */
   boolean isConstantWith(VariableInfo info) {
+    if (!variables.containsKey(info.getName())) {
+      return info.getMin() >= info.getMax();
+    }
     VariableStats stats = Objects.requireNonNull(variables.get(info.getName())).stats;
     return Math.min(stats.min(), info.getMin()) >= Math.max(stats.max(), info.getMax());
   }

@@ -81,7 +81,7 @@ final class DuplicateJudge {
   }
 
   /** Returns whether the tiles are runs on one grid and period, which a coordinate tells apart. */
-  private boolean areParallelRuns(TileProfile first, TileProfile second) {
+  boolean areParallelRuns(TileProfile first, TileProfile second) {
     return first.mayHaveEqualPositions(second) && areSelectable(first, second);
   }
 
@@ -229,7 +229,7 @@ final class DuplicateJudge {
     return first.variableNames().stream()
         .filter(second.variableNames()::contains)
         .filter(name -> !(hasOtherMeasurement && auxiliaryNames.contains(name)))
-        .filter(name -> !(hasOtherQuantities && isConstant(first, name)))
+        .filter(name -> !(hasOtherQuantities && isConstant(first, second, name)))
         .toList();
   }
 
@@ -244,9 +244,18 @@ final class DuplicateJudge {
     return measurementNames.isEmpty() ? commonNames : measurementNames;
   }
 
-  private boolean isConstant(TileProfile tile, String name) {
-    VariableInfo info = tile.variableInfos().get(name);
-    return info == null ? dataset.isConstant(name) : dataset.isConstantWith(info);
+  private boolean isConstant(TileProfile first, TileProfile second, String name) {
+    VariableInfo info = first.variableInfos().get(name);
+    if (info == null) {
+      return dataset.isConstant(name);
+    }
+    // The dataset's range lacks that of a pending upload too.
+    VariableInfo other = second.variableInfos().getOrDefault(name, info);
+    return dataset.isConstantWith(
+        info.toBuilder()
+            .setMin(Math.min(info.getMin(), other.getMin()))
+            .setMax(Math.max(info.getMax(), other.getMax()))
+            .build());
   }
 
   private Optional<TileComparison> findComparison(

@@ -3,15 +3,12 @@ package io.kelvin.catalog;
 import io.kelvin.catalog.CoordinateComparator.Comparison;
 import io.kelvin.catalog.CoordinateComparator.Relation;
 import io.kelvin.catalog.DuplicateJudge.Duplicate;
-import io.kelvin.core.Bounds;
 import io.kelvin.core.DuplicateTile;
 import io.kelvin.core.InexactDuplicate;
 import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.proto.AddTile;
 import io.kelvin.protocol.proto.CommitTile;
-import io.kelvin.protocol.proto.CompareTilesRequest;
-import io.kelvin.protocol.proto.TileComparison;
 import io.kelvin.protocol.proto.TileOverlap;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,17 +41,19 @@ final class DuplicateRules {
   private final Set<String> newGroupTileIds = new TreeSet<>();
   private long groupId;
 
+  /** The methods require that {@code judge} then misses no comparison. */
   DuplicateRules(
       TileTable tiles,
       Dataset dataset,
       CommitTile commit,
-      Bounds bounds,
-      List<TileComparison> comparisons) {
+      TileProfile upload,
+      DuplicateJudge judge,
+      long lastVersion,
+      List<TileProfile> committedPredecessors) {
     this.commit = commit;
-    upload = TileProfile.ofUpload(commit, bounds);
+    this.upload = upload;
+    this.judge = judge;
     groups = dataset.summary().getGroups();
-    Set<String> auxiliaryNames = Set.copyOf(commit.getMetadata().getAuxiliaryNamesList());
-    judge = new DuplicateJudge(dataset.summary(), upload, auxiliaryNames, comparisons);
     CandidateSearch search = new CandidateSearch(tiles, dataset, judge);
     Tile liveTile = tiles.findLive(commit.getDataset(), commit.getTileId());
     replacesLiveTile = liveTile != null;
@@ -64,9 +63,12 @@ final class DuplicateRules {
             : TileProfile.ofTile(tiles, liveTile);
     if (replaced != null) {
       groupId = groups.getGroupId(commit.getTileId());
-      search.findEqual(replaced).forEach(tile -> joinGroup(replaced, tile));
+      search.findEqual(replaced, lastVersion).forEach(tile -> joinGroup(replaced, tile));
     }
-    for (TileProfile tile : search.findForUpload(upload, commit)) {
+    List<TileProfile> candidates =
+        new ArrayList<>(search.findForUpload(upload, commit, lastVersion));
+    candidates.addAll(committedPredecessors);
+    for (TileProfile tile : candidates) {
       if (replaced == null || !isInGroup(tile) || !keepsDistinctions(replaced, tile)) {
         judge
             .findDuplicate(upload, tile)
@@ -87,11 +89,6 @@ final class DuplicateRules {
     if (replaced == null && rivals.size() == 1) {
       duplicates.removeIf(found -> wasKept(rivals.getFirst().tile(), found));
     }
-  }
-
-  /** The other methods require that this is empty. */
-  List<CompareTilesRequest> getMissingComparisons() {
-    return judge.getMissingComparisons();
   }
 
   /** Returns the tiles that stay live, and have some of the upload's valid readings too. */

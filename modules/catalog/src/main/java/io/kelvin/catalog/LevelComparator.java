@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -60,19 +61,35 @@ final class LevelComparator {
         .anyMatch(name -> compareCoordinate(first, second, name) == Relation.SELECTABLE);
   }
 
-  private Relation compareCoordinate(TileProfile first, TileProfile second, String name) {
+  /**
+   * Returns the levels by which a tile that states another hash has {@link #haveDifferentLevels}.
+   */
+  Map<String, Long> mapLevelHashes(TileProfile tile) {
+    Map<String, Long> hashesByName = new TreeMap<>();
+    tile.variableNames().stream()
+        .filter(name -> CoordinateHashes.isLevelName(name) && isConstant(name))
+        .forEach(name -> hashesByName.put(name, getHash(tile, name)));
+    hashesByName.values().removeIf(hash -> hash == CoordinateHashes.UNKNOWN);
+    return hashesByName;
+  }
+
+  private boolean isConstant(String name) {
     VariableInfo info = upload == null ? null : upload.variableInfos().get(name);
+    return info == null || info.getMin() == info.getMax();
+  }
+
+  private Relation compareCoordinate(TileProfile first, TileProfile second, String name) {
     return CoordinateComparator.compareHashes(
         name,
         getHash(first, name),
         getHash(second, name),
         first.variableNames().contains(name) && second.variableNames().contains(name),
-        info == null || info.getMin() == info.getMax());
+        isConstant(name));
   }
 
   private long getHash(TileProfile tile, String name) {
     VariableInfo info = tile.variableInfos().get(name);
-    if (info != null) {
+    if (info != null && !tile.coordinateHashes().containsKey(name)) {
       return CoordinateHashes.hashRange(info.getMin(), info.getMax(), info.getUnits());
     }
     Map<String, Long> computed = computedHashes.getOrDefault(tile.getBlobId(), Map.of());

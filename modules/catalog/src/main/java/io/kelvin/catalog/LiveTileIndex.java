@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 
 /**
@@ -39,13 +40,16 @@ abstract class LiveTileIndex {
   /** Returns nothing for a tile that is not indexed. */
   abstract OptionalLong computeKey(Tile tile);
 
-  List<Tile> findTiles(String dataset, long key, Predicate<Tile> hasKey) {
+  /** {@code isIncluded} tests a handle before its tile is decoded. */
+  List<Tile> findTiles(String dataset, long key, IntPredicate isIncluded, Predicate<Tile> hasKey) {
     List<Tile> tiles = new ArrayList<>();
     // No handle is accepted, so the search visits all that have the hash.
     index.find(
         hashKey(dataset, key),
         handle -> {
-          tiles.add(getTile.apply(handle));
+          if (isIncluded.test(handle)) {
+            tiles.add(getTile.apply(handle));
+          }
           return false;
         });
     tiles.removeIf(tile -> !tile.getSummary().getName().equals(dataset) || !hasKey.test(tile));

@@ -6,6 +6,7 @@ import io.kelvin.protocol.PackedBox;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,10 +35,11 @@ final class PositionIndex extends LiveTileIndex {
     super(getTile);
   }
 
-  List<Tile> findByPositionHash(String dataset, long positionHash) {
+  List<Tile> findByPositionHash(String dataset, long positionHash, IntPredicate isIncluded) {
     return findTiles(
         dataset,
         positionHash,
+        isIncluded,
         tile -> tile.getDetails().positionHash().equals(OptionalLong.of(positionHash)));
   }
 
@@ -47,6 +49,7 @@ final class PositionIndex extends LiveTileIndex {
     return findTiles(
         dataset,
         extent.getKey(),
+        _ -> true,
         tile ->
             tile.getDetails().positionHash().isEmpty()
                 && extent.equals(getExtent(tile, tile.getDetails())));

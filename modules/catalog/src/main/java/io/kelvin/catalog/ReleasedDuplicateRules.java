@@ -60,8 +60,9 @@ final class ReleasedDuplicateRules {
       PositionIndex index = tiles.getPositionIndex();
       candidates.addAll(
           index.findUnhashedTiles(commit.getDataset(), commit.getReadingCount(), bounds));
-      candidates.addAll(index.findByPositionHash(commit.getDataset(), commit.getPositionHash()));
-      nearTiles.addAll(tiles.getSampleIndex().findNearTiles(commit, bounds));
+      candidates.addAll(
+          index.findByPositionHash(commit.getDataset(), commit.getPositionHash(), _ -> true));
+      nearTiles.addAll(tiles.getSampleIndex().findNearTiles(commit, bounds, _ -> true));
       nearTiles.removeIf(tile -> getPositionHash(tile) == commit.getPositionHash());
       for (List<Tile> found : List.of(candidates, nearTiles)) {
         if (latest != null && found.removeIf(tile -> tile.getHandle() == latest.getHandle())) {

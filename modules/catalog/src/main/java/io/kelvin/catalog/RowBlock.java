@@ -7,9 +7,12 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 final class RowBlock {
   static final int CAPACITY_LOG2 = 14;
   static final int CAPACITY = 1 << CAPACITY_LOG2;
+
+  static final int MAX_TAG_COLUMN_COUNT = 4;
 
   /** The replica set id of a purged row. */
   private static final int PURGED = -1;
@@ -58,6 +63,9 @@ final class RowBlock {
 
   /** As long as the last row with a fingerprint needs. */
   private long[] fingerprints = NO_VALUES;
+
+  /** The cache of {@link LevelFilter}, which is no part of the replicated state. */
+  private final Map<String, char[]> tagColumnsByName = new HashMap<>();
 
   private boolean isShared;
 
@@ -199,6 +207,19 @@ final class RowBlock {
     fingerprints[row] = fingerprint;
   }
 
+  /** Returns a writable column for the level {@code name}, with 0 in the rows not yet written. */
+  char[] getTagColumn(String name) {
+    if (tagColumnsByName.size() == MAX_TAG_COLUMN_COUNT && !tagColumnsByName.containsKey(name)) {
+      tagColumnsByName.clear();
+    }
+    char[] tags = tagColumnsByName.computeIfAbsent(name, _ -> new char[versions.length]);
+    if (tags.length < rowCount) {
+      tags = Arrays.copyOf(tags, versions.length);
+      tagColumnsByName.put(name, tags);
+    }
+    return tags;
+  }
+
   boolean isPurged(int row) {
     return replicaSetIds[row] == PURGED;
   }
@@ -275,13 +296,14 @@ final class RowBlock {
     visitUnindexedRows(testRow);
   }
 
-  /** Visits the live rows that {@link Overlap#intersects intersect} {@code bounds}. */
-  void visitLiveRows(Bounds bounds, ObjIntConsumer<Bounds> visitor) {
+  /** Visits the included live rows that {@link Overlap#intersects intersect} {@code bounds}. */
+  void visitLiveRows(Bounds bounds, IntPredicate isIncluded, ObjIntConsumer<Bounds> visitor) {
     IntConsumer testRow =
         row -> {
           if (maxTimes[row] >= bounds.minTimeMillis()
               && minTimes[row] <= bounds.maxTimeMillis()
-              && getEndVersion(row) == 0) {
+              && getEndVersion(row) == 0
+              && isIncluded.test(row)) {
             Bounds other = getBounds(row);
             if (other != null && Overlap.intersects(bounds, other)) {
               visitor.accept(other, row);

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 
 /** Finds the live tiles that have nearly the positions and times of a commit. */
@@ -48,7 +49,7 @@ final class SampleIndex extends LiveTileIndex {
   }
 
   /** Returns the tiles in order of version; {@code bounds} are those of {@code commit}. */
-  List<Tile> findNearTiles(CommitTile commit, Bounds bounds) {
+  List<Tile> findNearTiles(CommitTile commit, Bounds bounds, IntPredicate isIncluded) {
     PositionSample sample = SampleMessages.getSample(commit.getMetadata());
     if (sample == null) {
       return List.of();
@@ -58,6 +59,7 @@ final class SampleIndex extends LiveTileIndex {
         KeyFields.fromSample(sample),
         bounds,
         sample.toleranceDegrees(),
+        isIncluded,
         tile -> {
           PositionSample other = tile.getDetails().sample();
           return other != null && sample.isNear(other);
@@ -68,7 +70,7 @@ final class SampleIndex extends LiveTileIndex {
    * Returns the tiles without a sample that have the reading count of {@code commit}, and nearly
    * its {@code bounds}. Only reading them shows whether they are near.
    */
-  List<Tile> findUnsampledTiles(CommitTile commit, Bounds bounds) {
+  List<Tile> findUnsampledTiles(CommitTile commit, Bounds bounds, IntPredicate isIncluded) {
     PositionSample sample = SampleMessages.getSample(commit.getMetadata());
     if (sample == null) {
       return List.of();
@@ -80,6 +82,7 @@ final class SampleIndex extends LiveTileIndex {
         KeyFields.fromExtent(bounds, commit.getReadingCount()),
         bounds,
         toleranceDegrees,
+        isIncluded,
         tile ->
             tile.getDetails().sample() == null
                 && tile.getDetails().readingCount() == commit.getReadingCount()
@@ -92,6 +95,7 @@ final class SampleIndex extends LiveTileIndex {
       KeyFields fields,
       Bounds bounds,
       double toleranceDegrees,
+      IntPredicate isIncluded,
       Predicate<Tile> isNear) {
     long toleranceMillis = computeToleranceMillis(bounds);
     List<Long> keys = new ArrayList<>();
@@ -107,7 +111,7 @@ final class SampleIndex extends LiveTileIndex {
     Predicate<Tile> isMatch = tile -> hasNearTimes(bounds, getBounds(tile)) && isNear.test(tile);
     return keys.stream()
         .distinct()
-        .flatMap(key -> findTiles(dataset, key, isMatch).stream())
+        .flatMap(key -> findTiles(dataset, key, isIncluded, isMatch).stream())
         .sorted(Comparator.comparingLong(Tile::getVersion))
         .toList();
   }

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param record has version 0 for an upload
  * @param variableNames without those of the position
- * @param variableInfos by name; empty unless this is an upload
+ * @param variableInfos by name; empty for a committed tile
  * @param coordinateHashes by name, the {@link CoordinateHashes hash} of each stated coordinate
  */
 record TileProfile(
@@ -75,6 +75,19 @@ record TileProfile(
         details.positionHash(),
         details.sample(),
         tiles.isLost(tile));
+  }
+
+  /** Returns this upload in the role of a tile, with a version above all others. */
+  TileProfile toPendingTile() {
+    return new TileProfile(
+        record.toBuilder().setVersion(Long.MAX_VALUE).build(),
+        bounds,
+        variableNames,
+        variableInfos,
+        coordinateHashes,
+        positionHash,
+        sample,
+        isLost);
   }
 
   private static SequencedSet<String> listVariableNames(TileSchema schema) {

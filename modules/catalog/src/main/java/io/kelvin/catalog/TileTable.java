@@ -84,8 +84,11 @@ final class TileTable {
   }
 
   Tile getTile(int handle) {
-    NumberedBlock owner = blocksByNumber.get(handle >>> RowBlock.CAPACITY_LOG2);
-    return new Tile(Objects.requireNonNull(owner), handle & (RowBlock.CAPACITY - 1));
+    return new Tile(getOwner(handle), handle & (RowBlock.CAPACITY - 1));
+  }
+
+  NumberedBlock getOwner(int handle) {
+    return Objects.requireNonNull(blocksByNumber.get(handle >>> RowBlock.CAPACITY_LOG2));
   }
 
   /** Returns the tiles of a snapshot that can intersect {@code grid}, in order of version. */

@@ -1,10 +1,8 @@
 package io.kelvin.catalog;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 
 import io.kelvin.core.Bounds;
-import io.kelvin.core.CoordinateHashes;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.FootprintColumns;
 import io.kelvin.core.KelvinException;
@@ -41,47 +39,13 @@ class KnownCatalogBugsTest {
   void duplicateIsFoundAmongManyOverlappingTiles() {
     long subsetBlobId = addTile(createCommit("subset", SUBREGION)).getBlobId();
     CommitTile upload = createCommit("whole", REGION).build();
-    catalog.assertRejected(ErrorCode.CONFLICT, () -> decideCommit(upload, subsetBlobId, () -> {}));
+    catalog.assertRejected(ErrorCode.CONFLICT, () -> decideCommit(upload, subsetBlobId));
 
     IntStream.range(0, 40).forEach(index -> addTile(createCommit("track-" + index, REGION)));
     KnownBugs.expectFailure(
         "K841",
         isAccepted(upload, subsetBlobId),
         "a tile that contains every reading of a live one is accepted beside 40 overlapping tiles");
-  }
-
-  @Test
-  void uploadIsDecidedWhileOverlappingTilesArrive() {
-    int maxRoundCount = 200;
-    addTile(createCommit("station", SUBREGION));
-    CommitTile upload = createCommit("grid", REGION).build();
-    assertEquals(1, decideCommit(upload, 0, () -> {}));
-
-    long firstVersion = catalog.state.getVersion();
-    int roundCount =
-        decideCommit(
-            upload,
-            0,
-            () -> {
-              if (catalog.state.getVersion() < firstVersion + maxRoundCount) {
-                addTile(createCommit("station-" + catalog.state.getVersion(), SUBREGION));
-              }
-            });
-    KnownBugs.expectFailure(
-        "K843",
-        roundCount > maxRoundCount,
-        "the upload was decided only when the arrivals ended, after " + roundCount + " rounds");
-  }
-
-  @Test
-  void decisionOnAnEnsembleMemberDoesNotVisitTheOthers() {
-    long smallBytes = measureDecisionBytes(100);
-    long largeBytes = measureDecisionBytes(2_000);
-    KnownBugs.expectFailure(
-        "K845",
-        largeBytes > 4 * smallBytes,
-        "a decision allocates %d bytes beside 100 members, and %d beside 2,000"
-            .formatted(smallBytes, largeBytes));
   }
 
   @Test
@@ -127,7 +91,7 @@ class KnownCatalogBugsTest {
 
   private boolean isAccepted(CommitTile upload, long duplicateBlobId) {
     try {
-      decideCommit(upload, duplicateBlobId, () -> {});
+      decideCommit(upload, duplicateBlobId);
       return true;
     } catch (KelvinException rejection) {
       assertEquals(ErrorCode.CONFLICT, rejection.getCode());
@@ -136,19 +100,15 @@ class KnownCatalogBugsTest {
   }
 
   /**
-   * Answers the required comparisons until {@code upload} is accepted, and returns the number of
-   * rounds. Only the tile {@code duplicateBlobId} shares readings with it.
+   * Answers the required comparisons until {@code upload} is accepted. Only the tile {@code
+   * duplicateBlobId} shares readings with it.
    */
-  private int decideCommit(CommitTile upload, long duplicateBlobId, Runnable duringRound) {
+  private void decideCommit(CommitTile upload, long duplicateBlobId) {
     List<TileComparison> results = new ArrayList<>();
-    int roundCount = 0;
     while (catalog.state.getCommitPolicy().decideCommit(upload, results)
         instanceof CommitPolicy.MissingComparisons missing) {
       missing.requests().forEach(request -> results.add(compareTiles(request, duplicateBlobId)));
-      duringRound.run();
-      roundCount++;
     }
-    return roundCount;
   }
 
   private static TileComparison compareTiles(CompareTilesRequest request, long duplicateBlobId) {
@@ -164,30 +124,6 @@ class KnownCatalogBugsTest {
       result.getSharedReadingsBuilder().setReadingCount((long) share).setIsMajority(share > 0);
     }
     return result.build();
-  }
-
-  private long measureDecisionBytes(int memberCount) {
-    catalog = TestCatalog.createWithSegments();
-    IntStream.range(0, memberCount).forEach(member -> addTile(createMemberCommit(member)));
-    CommitTile upload = createMemberCommit(memberCount).build();
-    Runnable decision =
-        () ->
-            assertInstanceOf(
-                CommitPolicy.NewTile.class,
-                catalog.state.getCommitPolicy().decideCommit(upload, List.of()));
-    decision.run(); // The first run also loads classes.
-    return Allocations.measureBytes(decision);
-  }
-
-  private CommitTile.Builder createMemberCommit(int member) {
-    CommitTile.Builder commit = createCommit("member-" + member, REGION).setPositionHash(1);
-    commit.addVariablesBuilder().setName("member").setMin(member).setMax(member);
-    commit
-        .getMetadataBuilder()
-        .addCoordinatesBuilder()
-        .setName("member")
-        .setHash(CoordinateHashes.hashRange(member, member, ""));
-    return commit;
   }
 
   private void addTimeOffsetTiles(IntFunction<Instant> epochByIndex) {

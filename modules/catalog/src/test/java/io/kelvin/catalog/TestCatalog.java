@@ -144,6 +144,7 @@ final class TestCatalog {
       case CommitPolicy.NewTile accepted ->
           apply(Command.newBuilder().setAddTile(accepted.command())).getTile();
       case CommitPolicy.MissingComparisons missing -> throw new AssertionError(missing);
+      case CommitPolicy.AwaitedUpload awaited -> throw new AssertionError(awaited);
     };
   }
 

@@ -18,6 +18,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -61,12 +63,18 @@ public final class TileUploader {
   private final AtomicLong latestBaseVersion = new AtomicLong();
   private final Lock progressLock = new ReentrantLock();
 
+  private volatile BiConsumer<String, String> waitListener = (_, _) -> {};
   private @Nullable Session cachedSession;
   private volatile @Nullable KelvinException sessionFailure;
 
   TileUploader(Coordinators coordinators, String datasetPath) {
     this.coordinators = coordinators;
     this.datasetPath = datasetPath;
+  }
+
+  /** {@code listener} repeatedly gets the tile id and the reason of a slow duplicate check. */
+  public void setWaitListener(BiConsumer<String, String> listener) {
+    waitListener = listener;
   }
 
   /** Returns the latest tile format version that the cluster accepts, which an upgrade raises. */
@@ -162,7 +170,11 @@ public final class TileUploader {
     while (true) {
       try {
         return putWithRetries(
-            session, parameters + "&max_superseded_version=" + maxSupersededVersion, json, tile);
+            session,
+            tileId,
+            parameters + "&max_superseded_version=" + maxSupersededVersion,
+            json,
+            tile);
       } catch (KelvinException failure) {
         DuplicateTile duplicate = DuplicateTile.parseConflict(failure).orElseThrow(() -> failure);
         if (!replace
@@ -176,7 +188,7 @@ public final class TileUploader {
   }
 
   private Map<String, Object> putWithRetries(
-      Session firstSession, String parameters, byte[] metadata, byte[] tile) {
+      Session firstSession, String tileId, String parameters, byte[] metadata, byte[] tile) {
     Session session = firstSession;
     Retry retry = coordinators.createRetry().deferDeadline();
     Set<String> untrustedOrigins = new HashSet<>();
@@ -196,7 +208,14 @@ public final class TileUploader {
       KelvinException failure;
       try {
         Map<String, Object> acknowledgement =
-            putTile(call, url, metadata, tile, timeoutMillis, getKnownProgress());
+            putTile(
+                call,
+                url,
+                metadata,
+                tile,
+                timeoutMillis,
+                getKnownProgress(),
+                () -> reportWaitReason(tileId, url + parameters, timeoutMillis));
         progressCount.incrementAndGet();
         return acknowledgement;
       } catch (IOException networkFailure) {
@@ -250,14 +269,14 @@ public final class TileUploader {
       byte[] metadata,
       byte[] tile,
       int timeoutMillis,
-      long startProgress)
+      long startProgress,
+      BooleanSupplier isBeingChecked)
       throws IOException {
     call.addHeader("Content-Type", "application/octet-stream");
-    call.setReadTimeout(
-        Math.clamp(
-            MAX_SERIES_COUNT * (MAX_EXTENSION_COUNT + 1L) * timeoutMillis, 1, Integer.MAX_VALUE));
+    call.setReadTimeout(Integer.MAX_VALUE); // The watchdog ends the call.
     Thread watchdog =
-        Thread.startVirtualThread(() -> watchUpload(call, url, timeoutMillis, startProgress));
+        Thread.startVirtualThread(
+            () -> watchUpload(call, url, timeoutMillis, startProgress, isBeingChecked));
     try (HttpReply reply = call.send(metadata, tile)) {
       return reply.readJson();
     } catch (IOException failure) {
@@ -274,11 +293,17 @@ public final class TileUploader {
    * Disconnects an overdue upload, unless its node is healthy: then the storage nodes are busy, and
    * a retry would only add to their load. Socket writes have no timeout of their own.
    */
-  private void watchUpload(HttpCall call, String url, int timeoutMillis, long startProgress) {
+  private void watchUpload(
+      HttpCall call,
+      String url,
+      int timeoutMillis,
+      long startProgress,
+      BooleanSupplier isBeingChecked) {
     try {
       long lastProgress = startProgress;
       for (int seriesCount = 1;
-          waitWhileHealthy(call, url, timeoutMillis) && seriesCount < MAX_SERIES_COUNT;
+          waitWhileHealthy(call, url, timeoutMillis, isBeingChecked)
+              && seriesCount < MAX_SERIES_COUNT;
           seriesCount++) {
         long progress = fetchProgress(lastProgress, timeoutMillis);
         if (progress == lastProgress) {
@@ -296,9 +321,10 @@ public final class TileUploader {
 
   /**
    * Waits for one series of extensions, which starts again whenever {@code call} sends a part of
-   * its body. Returns false at the first failed health check.
+   * its body, or is in the duplicate check. Returns false at the first failed health check.
    */
-  private boolean waitWhileHealthy(HttpCall call, String url, int timeoutMillis)
+  private boolean waitWhileHealthy(
+      HttpCall call, String url, int timeoutMillis, BooleanSupplier isBeingChecked)
       throws InterruptedException {
     int extensionCount = 0;
     long delayMillis = timeoutMillis;
@@ -308,7 +334,8 @@ public final class TileUploader {
       if (delayMillis > 0) {
         extensionCount = 0;
       } else if (isHealthy(url, timeoutMillis / TIMEOUT_FACTOR)) {
-        extensionCount++;
+        extensionCount =
+            extensionCount > 0 && isBeingChecked.getAsBoolean() ? 0 : extensionCount + 1;
         delayMillis = timeoutMillis;
       } else {
         return false;
@@ -341,6 +368,20 @@ public final class TileUploader {
   /** Returns a number that grows whenever an upload of this or another client is seen to end. */
   private long getKnownProgress() {
     return latestBaseVersion.get() + progressCount.get();
+  }
+
+  /**
+   * Returns whether the upload to {@code url} is in the duplicate check, and then tells the
+   * listener why. The node ends a check that does not advance.
+   */
+  private boolean reportWaitReason(String tileId, String url, int timeoutMillis) {
+    try (HttpReply reply =
+        coordinators.createCall("GET", url, timeoutMillis / TIMEOUT_FACTOR).send(null)) {
+      waitListener.accept(tileId, Json.getString(reply.readJson(), "wait_reason"));
+      return true;
+    } catch (IOException | KelvinException _) {
+      return false;
+    }
   }
 
   private boolean isHealthy(String uploadUrl, int timeoutMillis) {

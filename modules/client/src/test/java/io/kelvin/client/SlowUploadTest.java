@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
@@ -66,6 +67,47 @@ class SlowUploadTest {
     }
   }
 
+  @Test
+  void uploadInTheDuplicateCheckReportsItsReason() throws IOException {
+    List<String> reasons = new CopyOnWriteArrayList<>();
+    List<HttpExchange> uploads = new CopyOnWriteArrayList<>();
+    HttpServer node =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    node.createContext(
+        "/",
+        exchange -> {
+          if (exchange.getRequestMethod().equals("PUT")) {
+            uploads.add(exchange);
+            return;
+          }
+          sendJson(exchange, Reply.ofJson("wait_reason", "compared"));
+          if (!reasons.isEmpty()) {
+            sendJson(uploads.getLast(), Reply.ofJson("version", 6));
+          }
+        });
+    node.start();
+    try (FakeServer coordinator = new FakeServer()) {
+      String url = "http://127.0.0.1:" + node.getAddress().getPort() + "/up?ticket=t";
+      coordinator.addReplies("/v1/", Reply.ofJson("base_version", 5, "urls", List.of(url)));
+      var options = new ConnectionOptions(List.of(coordinator.getUrl()), "t");
+      TileUploader uploader =
+          new KelvinClient(new Coordinators(options, REQUEST_TIMEOUT_MILLIS, () -> false))
+              .createUploader("d");
+      uploader.setWaitListener((tileId, reason) -> reasons.add(tileId + ": " + reason));
+      uploader.uploadTile("a", new byte[1], "ff", false);
+      assertEquals("a: compared", reasons.getFirst());
+    } finally {
+      node.stop(0);
+    }
+  }
+
+  private static void sendJson(HttpExchange exchange, Reply reply) throws IOException {
+    try (exchange) {
+      exchange.sendResponseHeaders(200, reply.body().length);
+      exchange.getResponseBody().write(reply.body());
+    }
+  }
+
   /**
    * Uploads a tile to a node that reads only {@code readBlockCount} blocks of the first attempt.
    */
@@ -104,11 +146,7 @@ class SlowUploadTest {
       exchange.getRequestBody().readNBytes(BLOCK_BYTES);
     }
     if (readBlockCount == BLOCK_COUNT) {
-      try (exchange) {
-        byte[] body = Reply.ofJson("version", 6).body();
-        exchange.sendResponseHeaders(200, body.length);
-        exchange.getResponseBody().write(body);
-      }
+      sendJson(exchange, Reply.ofJson("version", 6));
     }
   }
 }

@@ -24,6 +24,7 @@ record DataRoutes(
   HttpRouter createRouter() {
     return new HttpRouter()
         .add("PUT", DataUrls.UPLOAD_ROUTE, this::uploadTile)
+        .add("GET", DataUrls.UPLOAD_ROUTE, this::getUploadStatus)
         .add("GET", DataUrls.DOWNLOAD_ROUTE, this::downloadResult);
   }
 
@@ -61,8 +62,26 @@ record DataRoutes(
             upload,
             request.getContentLength(),
             request.getLongParameter("metadata_length", 0),
-            request.getBody())
+            request.getBody(),
+            request::isClientConnected)
         .thenApply(DataRoutes::createResponse);
+  }
+
+  /** Asks no coordinator, so that an election does not end the wait of the upload's client. */
+  private CompletableFuture<HttpResponse> getUploadStatus(HttpRequest request) {
+    Ticket ticket = urls.readUploadTicket(request);
+    String requestId = request.getRequiredParameter("request_id");
+    String reason =
+        uploader
+            .findWaitReason(ticket.tokenId(), requestId)
+            .orElseThrow(
+                () ->
+                    new KelvinException(
+                        ErrorCode.NOT_FOUND,
+                        "no upload with request_id %s is in the duplicate check on this node"
+                            .formatted(Json.describe(requestId))));
+    return CompletableFuture.completedFuture(
+        HttpResponse.json(200, Json.createObject("wait_reason", reason)));
   }
 
   private CompletableFuture<HttpResponse> downloadResult(HttpRequest request) {

@@ -32,6 +32,9 @@ import java.util.stream.Collectors;
 
 /** Places one tile, writes its replicas and commits it, starting again if a target fails. */
 final class TileReplication {
+  /** The leader's {@code reply}; if that is undecided, {@code request} is to be repeated. */
+  record Outcome(CommitUploadRequest request, TileAcknowledgement reply) {}
+
   private static final int MIN_COPY_COUNT = 2;
   private static final int MAX_ATTEMPT_COUNT = 5;
 
@@ -45,7 +48,6 @@ final class TileReplication {
   private static final long PROBE_TIMEOUT_MILLIS = 2000;
 
   private final BlobContext context;
-  private final TileComparer comparer;
   private final TileUpload upload;
   private final TileSpool source;
   private final CompletableFuture<TileIndex> index;
@@ -54,30 +56,34 @@ final class TileReplication {
 
   TileReplication(
       BlobContext context,
-      TileComparer comparer,
       TileUpload upload,
       TileSpool source,
       CompletableFuture<TileIndex> index) {
     this.context = context;
-    this.comparer = comparer;
     this.upload = upload;
     this.source = source;
     this.index = index;
-    // The leader has the copies of a known tile verified before it acknowledges that again.
-    leaderTimeoutMillis =
-        LEADER_TIMEOUT_MILLIS + BlobMethods.getConfirmTimeoutMillis(source.getLength());
+    leaderTimeoutMillis = getLeaderTimeoutMillis(source.getLength());
   }
 
-  CompletableFuture<TileAcknowledgement> run() {
+  /** The leader has the copies of a known tile verified before it acknowledges that again. */
+  static long getLeaderTimeoutMillis(long tileLength) {
+    return LEADER_TIMEOUT_MILLIS + BlobMethods.getConfirmTimeoutMillis(tileLength);
+  }
+
+  CompletableFuture<Outcome> run() {
     return runAttempt(1);
   }
 
-  private CompletableFuture<TileAcknowledgement> runAttempt(int attempt) {
+  private CompletableFuture<Outcome> runAttempt(int attempt) {
     return placeTile()
         .thenCompose(
             placement ->
                 placement.hasAcknowledgement()
-                    ? CompletableFuture.completedFuture(placement.getAcknowledgement())
+                    ? CompletableFuture.completedFuture(
+                        new Outcome(
+                            CommitUploadRequest.getDefaultInstance(),
+                            placement.getAcknowledgement()))
                     : writeCopies(placement, attempt)
                         .thenCompose(copies -> commitOrRetry(placement, copies, attempt)));
   }
@@ -159,7 +165,7 @@ final class TileReplication {
             });
   }
 
-  private CompletableFuture<TileAcknowledgement> commitOrRetry(
+  private CompletableFuture<Outcome> commitOrRetry(
       PlaceTileResponse placement, List<BlobCopy> copies, int attempt) {
     if (copies.size() < MIN_COPY_COUNT
         || (attempt <= MAX_SEPARATION_ATTEMPT_COUNT && hasLostSeparation(placement, copies))) {
@@ -173,21 +179,11 @@ final class TileReplication {
                     : CompletableFuture.failedFuture(failure));
   }
 
-  /** Repeats {@code request} with more comparisons until the leader can decide. */
-  private CompletableFuture<TileAcknowledgement> commitUpload(CommitUploadRequest request) {
+  private CompletableFuture<Outcome> commitUpload(CommitUploadRequest request) {
     return context
         .leader()
         .call(LeaderMethods.COMMIT_UPLOAD, request, leaderTimeoutMillis)
-        .thenCompose(
-            reply ->
-                reply.getRequiredComparisonsCount() == 0
-                    ? CompletableFuture.completedFuture(reply)
-                    : comparer
-                        .compareAll(reply.getRequiredComparisonsList())
-                        .thenCompose(
-                            results ->
-                                commitUpload(
-                                    request.toBuilder().addAllComparisons(results).build())));
+        .thenApply(reply -> new Outcome(request, reply));
   }
 
   /** Returns whether failed writes have left the copies on one host or rack, unlike the targets. */
@@ -199,7 +195,7 @@ final class TileReplication {
     return Separation.getWidest(written) != Separation.getWidest(targets);
   }
 
-  private CompletableFuture<TileAcknowledgement> retry(int attempt) {
+  private CompletableFuture<Outcome> retry(int attempt) {
     if (attempt == MAX_ATTEMPT_COUNT) {
       throw createExhaustedError();
     }
@@ -214,6 +210,7 @@ final class TileReplication {
             .setUpload(upload)
             .setBlobId(placement.getBlobId())
             .addAllCopies(copies)
+            .setAcceptsAwaitedTileId(true)
             .setPositionHash(source.getPositionHash())
             .setLength(source.getLength())
             .setIndexLength(index.resultNow().getIndexLength())

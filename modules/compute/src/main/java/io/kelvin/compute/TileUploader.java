@@ -3,14 +3,21 @@ package io.kelvin.compute;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.core.TileMetadata;
+import io.kelvin.core.UploadBacklog;
 import io.kelvin.format.TileIndex;
+import io.kelvin.protocol.UploadReplies;
 import io.kelvin.protocol.proto.TileAcknowledgement;
 import io.kelvin.protocol.proto.TileUpload;
 import io.kelvin.storage.BlobContext;
 import io.kelvin.transport.ByteBudget;
 import io.kelvin.transport.PayloadSource;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
 /** Takes a tile from a client to two or more storage nodes and the catalog, in bounded memory. */
 public final class TileUploader {
@@ -27,9 +34,13 @@ public final class TileUploader {
 
   private static final int MAX_WAITING_UPLOADS = 1024;
 
+  /** Bounds the memory of one user's undecided uploads, and leaves other users unaffected. */
+  private static final int MAX_UNDECIDED_COUNT_PER_USER = 256;
+
   private final BlobContext context;
   private final ByteBudget budget;
   private final TileComparer comparer;
+  private final Set<UploadDecision> decisions = ConcurrentHashMap.newKeySet();
 
   /** An upload that exceeds the budget runs alone, in the heap's margin. */
   private final long maxIndexLength;
@@ -61,11 +72,52 @@ public final class TileUploader {
   /** Completes once the catalog has committed the tile, whose bytes {@code body} supplies. */
   public CompletableFuture<TileAcknowledgement> upload(
       TileUpload upload, long length, PayloadSource body) {
-    return upload(upload, length, 0, body);
+    return upload(upload, length, 0, body, () -> true);
   }
 
-  /** Like the other overload, for a body that starts with {@code metadataLength} bytes of JSON. */
+  /**
+   * Like the other overload, for a body that starts with {@code metadataLength} bytes of JSON. The
+   * duplicate check stops once {@code isClientConnected} returns false.
+   */
   public CompletableFuture<TileAcknowledgement> upload(
+      TileUpload upload,
+      long bodyLength,
+      long metadataLength,
+      PayloadSource body,
+      BooleanSupplier isClientConnected) {
+    if (listDecisions(upload.getTokenId()).count() >= MAX_UNDECIDED_COUNT_PER_USER) {
+      return CompletableFuture.failedFuture(
+          new KelvinException(ErrorCode.UNAVAILABLE, UploadBacklog.DUPLICATE_CHECK_MESSAGE));
+    }
+    return storeTile(upload, bodyLength, metadataLength, body)
+        .thenCompose(outcome -> awaitDecision(outcome, isClientConnected));
+  }
+
+  /** Returns why the upload {@code requestId} waits, if it is in the duplicate check. */
+  Optional<String> findWaitReason(long tokenId, String requestId) {
+    return listDecisions(tokenId)
+        .filter(decision -> decision.getUpload().getRequestId().equals(requestId))
+        .map(UploadDecision::getWaitReason)
+        .findAny();
+  }
+
+  private Stream<UploadDecision> listDecisions(long tokenId) {
+    return decisions.stream().filter(decision -> decision.getUpload().getTokenId() == tokenId);
+  }
+
+  private CompletableFuture<TileAcknowledgement> awaitDecision(
+      TileReplication.Outcome outcome, BooleanSupplier isClientConnected) {
+    if (!UploadReplies.isUndecided(outcome.reply())) {
+      return CompletableFuture.completedFuture(outcome.reply());
+    }
+    UploadDecision decision =
+        new UploadDecision(context, comparer, outcome.request(), isClientConnected);
+    decisions.add(decision);
+    return decision.run(outcome.reply()).whenComplete((_, _) -> decisions.remove(decision));
+  }
+
+  /** Holds a part of the budget until the leader's first reply to the commit. */
+  private CompletableFuture<TileReplication.Outcome> storeTile(
       TileUpload upload, long bodyLength, long metadataLength, PayloadSource body) {
     if (metadataLength < 0 || metadataLength > TileMetadata.MAX_JSON_BYTES) {
       return CompletableFuture.failedFuture(
@@ -139,7 +191,7 @@ public final class TileUploader {
     return grant;
   }
 
-  private CompletableFuture<TileAcknowledgement> spoolAndReplicate(
+  private CompletableFuture<TileReplication.Outcome> spoolAndReplicate(
       TileUpload upload, long length, PayloadSource body) {
     TileSpool spool;
     try {
@@ -149,8 +201,8 @@ public final class TileUploader {
     }
     CompletableFuture<TileIndex> index =
         spool.receive().exceptionallyCompose(TileUploader::failSpool);
-    CompletableFuture<TileAcknowledgement> replication =
-        new TileReplication(context, comparer, upload, spool, index).run();
+    CompletableFuture<TileReplication.Outcome> replication =
+        new TileReplication(context, upload, spool, index).run();
     // Even an early answer waits for the body, since most clients read no response until then.
     return index
         .thenCompose(_ -> replication)

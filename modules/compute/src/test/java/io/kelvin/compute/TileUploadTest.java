@@ -1,6 +1,7 @@
 package io.kelvin.compute;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.kelvin.cluster.DataUrls;
@@ -8,7 +9,6 @@ import io.kelvin.cluster.NodeRuntime;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
-import io.kelvin.fakes.KnownBugs;
 import io.kelvin.format.TileEncoder;
 import io.kelvin.protocol.BlobMethods;
 import io.kelvin.protocol.LeaderMethods;
@@ -16,9 +16,11 @@ import io.kelvin.protocol.proto.BlobCopy;
 import io.kelvin.protocol.proto.BlobKind;
 import io.kelvin.protocol.proto.CommitUploadRequest;
 import io.kelvin.protocol.proto.CompareTilesRequest;
+import io.kelvin.protocol.proto.Empty;
 import io.kelvin.protocol.proto.NodeInfo;
 import io.kelvin.protocol.proto.PlaceTileRequest;
 import io.kelvin.protocol.proto.PlaceTileResponse;
+import io.kelvin.protocol.proto.RenewUploadRequest;
 import io.kelvin.protocol.proto.TileAcknowledgement;
 import io.kelvin.storage.BlobKey;
 import io.kelvin.storage.RemoteBlob;
@@ -40,6 +42,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -47,6 +50,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -74,6 +79,8 @@ class TileUploadTest {
   private volatile long maxUncommittedCount;
   private final Set<String> unfinishedTileIds = new HashSet<>();
   private volatile long maxUnfinishedCount;
+  private volatile int awaitedUnfinishedCount;
+  private final BlockingQueue<RenewUploadRequest> renewals = new LinkedBlockingQueue<>();
   private RelayCluster cluster;
 
   @BeforeEach
@@ -82,6 +89,13 @@ class TileUploadTest {
     EventLoop loop = cluster.compute.createEventLoop("leader");
     cluster.leader.register(LeaderMethods.PLACE_TILE, loop, this::placeTile);
     cluster.leader.register(LeaderMethods.COMMIT_UPLOAD, loop, this::commitUpload);
+    cluster.leader.register(
+        LeaderMethods.RENEW_UPLOAD,
+        loop,
+        request -> {
+          renewals.add(request);
+          return CompletableFuture.completedFuture(Empty.getDefaultInstance());
+        });
   }
 
   @AfterEach
@@ -257,6 +271,7 @@ class TileUploadTest {
     CompareTilesRequest comparison = createComparison(List.of(address));
     int slotCount = 4; // The node's 2 MiB for uploads, at 512 KiB each.
     requiredComparisons.addAll(Collections.nCopies(slotCount, List.of(comparison, comparison)));
+    awaitedUnfinishedCount = slotCount + 1;
     try (ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor()) {
       List<Future<HttpResponse<byte[]>>> replies = new ArrayList<>();
       for (int index = 0; index <= slotCount; index++) {
@@ -267,10 +282,29 @@ class TileUploadTest {
         assertEquals(200, reply.get().statusCode());
       }
     }
-    KnownBugs.expectFailure(
-        "K844",
-        maxUnfinishedCount <= slotCount,
-        "the fifth upload starts only after one of four that await comparisons has ended");
+    assertEquals(slotCount + 1, maxUnfinishedCount);
+  }
+
+  @Test
+  void undecidedUploadStatesItsReasonAndEndsWithItsConnection() throws Exception {
+    addNode(Long.MAX_VALUE);
+    addNode(Long.MAX_VALUE);
+    awaitedUnfinishedCount = Integer.MAX_VALUE;
+    String url = createUrl();
+    try (Socket client = RelayCluster.startRequest("PUT", url, TILE.length)) {
+      client.getOutputStream().write(TILE);
+      assertFalse(renewals.take().getIsAbandoned());
+      Map<String, Object> status = Json.parseObject(cluster.send("GET", url, new byte[0]).body());
+      assertTrue(Json.getString(status, "wait_reason").contains("earlier"), status.toString());
+      String otherUrl = url.replace("request_id=r", "request_id=other");
+      assertEquals(404, cluster.send("GET", otherUrl, new byte[0]).statusCode());
+    }
+    RenewUploadRequest renewal;
+    do {
+      renewal = renewals.take();
+    } while (!renewal.getIsAbandoned());
+    assertEquals(commits.getLast().getBlobId(), renewal.getBlobId());
+    assertEquals(404, cluster.send("GET", url, new byte[0]).statusCode());
   }
 
   /** Returns a tile's header that declares an index of {@code indexLength} bytes, and zeros. */
@@ -359,6 +393,13 @@ class TileUploadTest {
           TileAcknowledgement.newBuilder()
               .addAllRequiredComparisons(requiredComparisons.remove())
               .build());
+    }
+    if (maxUnfinishedCount < awaitedUnfinishedCount) {
+      return new CompletableFuture<TileAcknowledgement>()
+          .completeOnTimeout(
+              TileAcknowledgement.newBuilder().setAwaitedTileId("earlier").build(),
+              20,
+              TimeUnit.MILLISECONDS);
     }
     unfinishedTileIds.remove(request.getUpload().getTileId());
     return CompletableFuture.completedFuture(

@@ -9,6 +9,9 @@ public final class UploadBacklog {
   public static final String CONFIRMATION_MESSAGE =
       QUEUE_MESSAGE + " for the verification of their replicas";
 
+  /** The message for an upload that is not admitted to the duplicate check, or waits in it. */
+  public static final String DUPLICATE_CHECK_MESSAGE = QUEUE_MESSAGE + " for the duplicate check";
+
   private UploadBacklog() {}
 
   public static boolean isQueued(KelvinException failure) {
@@ -17,7 +20,8 @@ public final class UploadBacklog {
 
   /** Returns whether {@code failure} also shows that the queue advances. */
   public static boolean isAdvancing(KelvinException failure) {
-    return hasMessage(failure, CONFIRMATION_MESSAGE);
+    return hasMessage(failure, CONFIRMATION_MESSAGE)
+        || hasMessage(failure, DUPLICATE_CHECK_MESSAGE);
   }
 
   private static boolean hasMessage(KelvinException failure, String text) {

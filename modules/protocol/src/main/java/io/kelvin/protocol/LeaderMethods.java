@@ -23,6 +23,7 @@ import io.kelvin.protocol.proto.PlaceTileRequest;
 import io.kelvin.protocol.proto.PlaceTileResponse;
 import io.kelvin.protocol.proto.RecoverSliceRequest;
 import io.kelvin.protocol.proto.RecoverSliceResponse;
+import io.kelvin.protocol.proto.RenewUploadRequest;
 import io.kelvin.protocol.proto.ReportLostTilesRequest;
 import io.kelvin.protocol.proto.ReportProgressRequest;
 import io.kelvin.protocol.proto.ReportProgressResponse;
@@ -34,6 +35,9 @@ import io.kelvin.transport.Method;
 
 /** Methods of the coordinator leader. Any other coordinator replies NOT_LEADER. */
 public final class LeaderMethods {
+  /** How often a relay calls {@link #RENEW_UPLOAD} for an undecided upload. */
+  public static final long UPLOAD_RENEWAL_INTERVAL_MILLIS = 1000;
+
   public static final Method<HeartbeatRequest, HeartbeatResponse> HEARTBEAT =
       new Method<>(200, "heartbeat", HeartbeatRequest.parser(), HeartbeatResponse.parser());
   public static final Method<GetMembersRequest, GetMembersResponse> GET_MEMBERS =
@@ -69,6 +73,8 @@ public final class LeaderMethods {
   public static final Method<CommitUploadRequest, TileAcknowledgement> COMMIT_UPLOAD =
       new Method<>(
           211, "commit_upload", CommitUploadRequest.parser(), TileAcknowledgement.parser());
+  public static final Method<RenewUploadRequest, Empty> RENEW_UPLOAD =
+      new Method<>(291, "renew_upload", RenewUploadRequest.parser(), Empty.parser());
   public static final Method<ReportLostTilesRequest, Empty> REPORT_LOST_TILES =
       new Method<>(212, "report_lost_tiles", ReportLostTilesRequest.parser(), Empty.parser());
 

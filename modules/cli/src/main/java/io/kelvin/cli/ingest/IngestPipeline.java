@@ -84,6 +84,7 @@ public final class IngestPipeline {
     this.keepBoth = keepBoth;
     heapBudget = new HeapBudget(memoryBytes);
     report = new IngestReport(terminal);
+    uploader.setWaitListener(report::addWaitReason);
     VectorModule.loadModule();
   }
 

@@ -17,6 +17,7 @@ import java.util.TreeMap;
 /** Prints the outcome of each tile, the progress and the totals. Thread-safe. */
 final class IngestReport {
   private static final int MAX_WARNING_COUNT_PER_KIND = 10;
+  private static final long WAIT_NOTE_INTERVAL_NANOS = 15_000_000_000L;
 
   /** The warnings whose texts differ only in their numbers. */
   private static final class WarningKind {
@@ -28,6 +29,7 @@ final class IngestReport {
   private final long startNanos = System.nanoTime();
   private final Map<String, WarningKind> warningKinds = new LinkedHashMap<>();
   private final Map<String, Long> removedByRangeCounts = new TreeMap<>();
+  private long nextWaitNoteNanos = startNanos;
   private int tileCount;
   private int acknowledgedCount;
   private int unchangedCount;
@@ -89,6 +91,14 @@ final class IngestReport {
           "overlaps",
           "the live tile %s has about %d of its readings too, at the same positions and times; queries count both"
               .formatted(Json.describe(overlap.get("tile_id")), count));
+    }
+  }
+
+  synchronized void addWaitReason(String tileId, String reason) {
+    long nowNanos = System.nanoTime();
+    if (nowNanos - nextWaitNoteNanos >= 0) {
+      nextWaitNoteNanos = nowNanos + WAIT_NOTE_INTERVAL_NANOS;
+      terminal.printNote("waiting: " + tileId + ": " + reason);
     }
   }
 

@@ -102,6 +102,9 @@ public final class Coordinator implements ReplicatedLog.Listener {
     register(LeaderMethods.PLACE_TILE, LeaderServices::placeTile);
     register(LeaderMethods.COMMIT_UPLOAD, LeaderServices::commitUpload);
     register(
+        LeaderMethods.RENEW_UPLOAD,
+        (leader, request) -> leader.replication().getIngest().renewUpload(request));
+    register(
         LeaderMethods.REPORT_LOST_TILES,
         (leader, request) -> leader.replication().reportLostTiles(request));
     register(

@@ -18,6 +18,7 @@ import io.kelvin.coordinator.replication.SampledSegments;
 import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.planner.Calibrator;
+import io.kelvin.protocol.UploadReplies;
 import io.kelvin.protocol.proto.CommitUploadRequest;
 import io.kelvin.protocol.proto.Empty;
 import io.kelvin.protocol.proto.FinishQueryRequest;
@@ -168,7 +169,7 @@ public record LeaderServices(
 
   private CompletableFuture<TileAcknowledgement> recordAcknowledgement(
       TileAcknowledgement acknowledgement) {
-    if (acknowledgement.getRequiredComparisonsCount() > 0) {
+    if (UploadReplies.isUndecided(acknowledgement)) {
       return CompletableFuture.completedFuture(acknowledgement);
     }
     return recordVersion(acknowledgement.getReplicaNodeIdsList()).thenApply(_ -> acknowledgement);

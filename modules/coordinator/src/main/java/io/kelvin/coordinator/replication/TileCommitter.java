@@ -2,6 +2,7 @@ package io.kelvin.coordinator.replication;
 
 import io.kelvin.catalog.CommitDependencies;
 import io.kelvin.catalog.CommitPolicy;
+import io.kelvin.catalog.PendingUpload;
 import io.kelvin.coordinator.term.CatalogCapacity;
 import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.core.ErrorCode;
@@ -19,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -36,37 +38,92 @@ final class TileCommitter {
 
   record Undecided(List<CompareTilesRequest> comparisons) implements Outcome {}
 
+  /** The earlier upload {@code tileId}, a possible duplicate, is still pending. */
+  record Waiting(String tileId) implements Outcome {}
+
+  /** A request that awaits another upload is answered after this time, and then repeated. */
+  private static final long MAX_HOLD_MILLIS = 1000;
+
   private final LeaderTerm term;
+  private final PendingUploads pendingUploads;
+  private final Predicate<CommitTile> hasReadableCopy;
   private final Map<CommitDependencies, CompletableFuture<?>> commandsInFlight =
       new LinkedHashMap<>();
 
-  TileCommitter(LeaderTerm term) {
+  TileCommitter(
+      LeaderTerm term, PendingUploads pendingUploads, Predicate<CommitTile> hasReadableCopy) {
     this.term = term;
+    this.pendingUploads = pendingUploads;
+    this.hasReadableCopy = hasReadableCopy;
   }
 
   CompletableFuture<Outcome> commitTile(CommitTile commit, List<TileComparison> comparisons) {
     CommitDependencies dependencies = new CommitDependencies(commit);
     return decideInOrder(
         dependencies,
-        () ->
-            switch (term.getCatalog().getCommitPolicy().decideCommit(commit, comparisons)) {
-              case CommitPolicy.KnownTile known ->
-                  term.awaitReadBarrier().thenApply(_ -> new Known(known.tile()));
-              case CommitPolicy.MissingComparisons missing ->
-                  CompletableFuture.completedFuture(new Undecided(missing.requests()));
-              case CommitPolicy.NewTile accepted -> {
-                CatalogCapacity.measure(term).checkAvailable();
-                yield submitCommand(
-                        dependencies, Command.newBuilder().setAddTile(accepted.command()))
-                    .<Outcome>thenApply(result -> new Added(result.getTile(), accepted.overlaps()))
-                    // Another command has ended a tile that this one ends.
-                    .exceptionallyCompose(
-                        failure ->
-                            KelvinException.from(failure).getCode() == ErrorCode.CONFLICT
-                                ? commitTile(commit, comparisons)
-                                : CompletableFuture.failedFuture(failure));
-              }
-            });
+        () -> {
+          try {
+            return decideCommit(commit, comparisons, dependencies);
+          } catch (RuntimeException rejection) {
+            pendingUploads.abandonUpload(commit.getBlobId());
+            throw rejection;
+          }
+        });
+  }
+
+  private CompletableFuture<Outcome> decideCommit(
+      CommitTile commit, List<TileComparison> comparisons, CommitDependencies dependencies) {
+    long blobId = commit.getBlobId();
+    PendingUpload pending = pendingUploads.addUpload(commit);
+    return switch (term.getCatalog().getCommitPolicy().decideCommit(commit, pending, comparisons)) {
+      case CommitPolicy.KnownTile known -> {
+        pendingUploads.abandonUpload(blobId);
+        yield term.awaitReadBarrier().thenApply(_ -> new Known(known.tile()));
+      }
+      case CommitPolicy.MissingComparisons missing -> {
+        pendingUploads.renewLease(blobId);
+        // An upload without a readable copy fails soon, and must not fail its successors.
+        yield missing.requests().stream()
+            .flatMap(request -> pendingUploads.findCommit(request.getSecond().getBlobId()).stream())
+            .filter(hasReadableCopy.negate())
+            .findFirst()
+            .map(unreadable -> awaitUpload(unreadable, commit, comparisons))
+            .orElseGet(() -> CompletableFuture.completedFuture(new Undecided(missing.requests())));
+      }
+      case CommitPolicy.AwaitedUpload awaited -> {
+        pendingUploads.renewLease(blobId);
+        yield awaitUpload(awaited.predecessor().getCommit(), commit, comparisons);
+      }
+      case CommitPolicy.NewTile accepted -> {
+        CatalogCapacity.measure(term).checkAvailable();
+        yield pendingUploads
+            .endAfterCommand(
+                blobId,
+                submitCommand(dependencies, Command.newBuilder().setAddTile(accepted.command())))
+            .<Outcome>thenApply(result -> new Added(result.getTile(), accepted.overlaps()))
+            // Another command has ended a tile that this one ends.
+            .exceptionallyCompose(
+                failure ->
+                    KelvinException.from(failure).getCode() == ErrorCode.CONFLICT
+                        ? commitTile(commit, comparisons)
+                        : CompletableFuture.failedFuture(failure));
+      }
+    };
+  }
+
+  /**
+   * Decides again as soon as {@code earlier} has ended, unless that takes too long for one call.
+   */
+  private CompletableFuture<Outcome> awaitUpload(
+      CommitTile earlier, CommitTile commit, List<TileComparison> comparisons) {
+    CompletableFuture<Boolean> hasEnded =
+        pendingUploads.awaitEnd(earlier.getBlobId()).thenApply(_ -> true);
+    term.getLoop().schedule(MAX_HOLD_MILLIS, () -> hasEnded.complete(false));
+    return hasEnded.thenCompose(
+        isDecidable ->
+            isDecidable
+                ? term.yieldLoop().thenCompose(_ -> commitTile(commit, comparisons))
+                : CompletableFuture.completedFuture(new Waiting(earlier.getTileId())));
   }
 
   /** See {@link CommitPolicy#checkNewSources}. */

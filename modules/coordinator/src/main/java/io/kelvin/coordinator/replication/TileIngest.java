@@ -4,6 +4,7 @@ import static io.kelvin.coordinator.term.LeaderOptions.MIN_REPLICA_COUNT;
 
 import io.kelvin.coordinator.membership.Membership;
 import io.kelvin.coordinator.membership.Node;
+import io.kelvin.coordinator.membership.Permission;
 import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.coordinator.term.TokenIds;
 import io.kelvin.core.ErrorCode;
@@ -15,8 +16,10 @@ import io.kelvin.protocol.proto.CheckTicketResponse;
 import io.kelvin.protocol.proto.CommitTile;
 import io.kelvin.protocol.proto.CommitUploadRequest;
 import io.kelvin.protocol.proto.CompareTilesRequest;
+import io.kelvin.protocol.proto.Empty;
 import io.kelvin.protocol.proto.PlaceTileRequest;
 import io.kelvin.protocol.proto.PlaceTileResponse;
+import io.kelvin.protocol.proto.RenewUploadRequest;
 import io.kelvin.protocol.proto.TileAcknowledgement;
 import io.kelvin.protocol.proto.TileRecord;
 import io.kelvin.protocol.proto.TileUpload;
@@ -48,6 +51,7 @@ public final class TileIngest {
   private final TileCopier copier;
   private final ReplicaConfirmer confirmer;
   private final ResultEviction eviction;
+  private final PendingUploads pendingUploads;
   private final TileCommitter committer;
   private final UploadLimiter limiter = new UploadLimiter();
   private final Map<TileUpload, TileAcknowledgement> slowAcknowledgements = new HashMap<>();
@@ -76,7 +80,9 @@ public final class TileIngest {
     this.placement = placement;
     this.replicaSets = replicaSets;
     this.blobIds = blobIds;
-    committer = new TileCommitter(term);
+    pendingUploads = new PendingUploads(term);
+    committer =
+        new TileCommitter(term, pendingUploads, commit -> !listReadableAddresses(commit).isEmpty());
   }
 
   /** Fails unless two storage nodes can take a tile. */
@@ -142,6 +148,15 @@ public final class TileIngest {
     CompletableFuture<TileAcknowledgement> commit =
         runningCommits.computeIfAbsent(request, this::commitOrAcknowledge);
     return commit.whenComplete((_, _) -> runningCommits.remove(request, commit));
+  }
+
+  public CompletableFuture<Empty> renewUpload(RenewUploadRequest request) {
+    if (request.getIsAbandoned()) {
+      pendingUploads.abandonUpload(request.getBlobId());
+    } else {
+      pendingUploads.renewLease(request.getBlobId());
+    }
+    return CompletableFuture.completedFuture(Empty.getDefaultInstance());
   }
 
   /** {@code listener} runs before the acknowledgement of each upload that rewrote a known blob. */
@@ -355,7 +370,24 @@ public final class TileIngest {
                       acknowledgeKnownTile(request.getUpload(), tile);
                   case TileCommitter.Undecided(List<CompareTilesRequest> comparisons) ->
                       CompletableFuture.completedFuture(requireComparisons(request, comparisons));
+                  case TileCommitter.Waiting(String tileId) ->
+                      CompletableFuture.completedFuture(requireRepetition(request, tileId));
                 });
+  }
+
+  private static TileAcknowledgement requireRepetition(
+      CommitUploadRequest request, String awaitedTileId) {
+    if (!request.getAcceptsAwaitedTileId()) {
+      throw new KelvinException(ErrorCode.UNAVAILABLE, UploadBacklog.DUPLICATE_CHECK_MESSAGE);
+    }
+    return TileAcknowledgement.newBuilder().setAwaitedTileId(awaitedTileId).build();
+  }
+
+  private List<String> listReadableAddresses(CommitTile commit) {
+    return membership.findNodes(commit.getCopiesList()).stream()
+        .filter(node -> node.permits(Permission.READ))
+        .map(Node::getAddress)
+        .toList();
   }
 
   private TileAcknowledgement requireComparisons(
@@ -369,6 +401,14 @@ public final class TileIngest {
             .findNodes(request.getCopiesList())
             .forEach(node -> located.getFirstBuilder().addReplicaAddresses(node.getAddress()));
       }
+      pendingUploads
+          .findCommit(located.getSecond().getBlobId())
+          .filter(_ -> located.getSecond().getReplicaAddressesCount() == 0)
+          .ifPresent(
+              pending ->
+                  located
+                      .getSecondBuilder()
+                      .addAllReplicaAddresses(listReadableAddresses(pending)));
       reply.addRequiredComparisons(located);
     }
     return reply.build();
