@@ -87,7 +87,8 @@ def test_subset_or_superset_is_a_conflict(archive: Archive) -> None:
     archive.assert_conflict({"other": respelled}, '"part".*over half of the smaller tile')
     for readings in (swath, swath.isel(y=slice(50, 60), x=slice(0, 3)), swath.isel(y=slice(100, 260))):
         archive.assert_conflict({"other": readings}, '"part".*over half of the smaller tile', replace=True)
-    archive.ingest_tiles({"next": swath.isel(y=slice(190, 300))})
+    archive.assert_conflict({"next": swath.isel(y=slice(190, 300))}, '"part".*some of the same readings')
+    archive.ingest_tiles({"next": swath.isel(y=slice(200, 300))})
 
 
 def create_daily_grid(local_hour: int) -> xr.Dataset:
@@ -202,11 +203,13 @@ def create_diagonal_scene(first_column: int) -> xr.Dataset:
 
 
 OVERLAPPING_TILES = {
-    "scan_lines": (create_swath(**MODIS), create_swath(280, **MODIS), 20 * 100),
-    "one_scan_line": (create_swath(), create_swath(299), 100),
+    "other_scan_lines": (create_swath(**MODIS), create_swath(280, **MODIS) + 0.5, 20 * 100),
     "raster_margin": (create_scene(), create_scene(first_column=182), 18 * 200),
-    "series_margin": (create_series(range(10)), create_series(range(10), 37), 10 * 30 * 3),
-    "boundary_step": (create_series(range(25)), create_series(range(24, 49)), 1200),
+    "undeclared_fill": (
+        create_scene().where(lambda scene: scene.lon < 16.8, -9999),
+        create_scene(first_column=182).where(lambda scene: scene.lon > 17.1, -9999),
+        18 * 200,
+    ),
     "forecasts": (create_series(range(10)), create_series(range(7, 17)) + 1, 3 * 1200),
     "forecasts_of_most_steps": (
         create_series(range(10)).assign_coords(run=1),
@@ -218,7 +221,6 @@ OVERLAPPING_TILES = {
         add_static_fields(create_series(range(7, 17)) + 1),
         3 * 1200,
     ),
-    "diagonal_margin": (create_diagonal_scene(0), create_diagonal_scene(9), 200),
 }
 
 
@@ -232,6 +234,53 @@ def test_overlap_of_a_product_is_reported(archive: Archive, kind: str, has_scala
     with pytest.warns(UserWarning, match=f'second: the live tile "first" has about {shared_count} of its readings'):
         assert archive.ingest_tiles({"second": second})[0].overlaps == {"first": shared_count}
     assert archive.count_values() == first.sst.size + second.sst.size
+
+
+def create_station(hours: range) -> xr.Dataset:
+    return create_series(hours).isel(lat=[0], lon=[0])
+
+
+REPEATING_TILES = {
+    "scan_lines": (create_swath(**MODIS), create_swath(280, **MODIS), 20 * 100),
+    "one_scan_line": (create_swath(), create_swath(299), 100),
+    "series_margin": (create_series(range(10)), create_series(range(10), 37), 10 * 30 * 3),
+    "diagonal_margin": (create_diagonal_scene(0), create_diagonal_scene(9), 200),
+    "boundary_step": (create_series(range(25)), create_series(range(24, 49)), 1200),
+    "dry_boundary_step": (0 * create_series(range(25)), 0 * create_series(range(24, 49)), 1200),
+    "one_reading": (create_station(range(25)), create_station(range(24, 49)), 1),
+}
+
+
+@pytest.mark.parametrize("kind", REPEATING_TILES)
+def test_repeated_readings_are_a_conflict(archive: Archive, kind: str) -> None:
+    first, second, shared_count = REPEATING_TILES[kind]
+    archive.ingest_tiles({"first": first})
+    pattern = f'"first".*some of the same readings.*remove the {shared_count} readings.*--keep-both'
+    archive.assert_conflict({"second": second}, pattern, replace=True)
+    archive.ingest_tiles({"second": second}, keep_both=True)
+    assert archive.count_values() == first.sst.size + second.sst.size
+    assert [entry["match"] for entry in archive.client.list_duplicates(archive.dataset)] == ["repeated_readings"]
+
+
+def test_one_of_two_concurrent_days_with_a_common_midnight_commits(archive: Archive) -> None:
+    days = {f"day_{day}": create_series(range(24 * day, 24 * day + 25)).assign_coords(cycle=day) for day in range(2)}
+    with pytest.raises(kelvin.IngestError, match="1200 readings that both have at 2026-01-02T00:00:00Z") as error:
+        archive.ingest_tiles(days)
+    [acknowledgement] = error.value.acknowledgements
+    assert archive.count_values() == 25 * 1200
+    archive.ingest_tiles(days, keep_both=True)
+    versions = {tile.tile_id: tile.version for tile in archive.ingest_tiles(days)}
+    assert (len(versions), versions[acknowledgement.tile_id]) == (2, acknowledgement.version)
+
+
+def test_check_prefers_a_copy_to_a_neighbour(archive: Archive) -> None:
+    for tile_id, first_hour in {"first": 0, "second": 24, "copy": 24}.items():
+        archive.ingest_tiles({tile_id: create_series(range(first_hour, first_hour + 25))}, keep_both=True)
+    entries = archive.client.list_duplicates(archive.dataset)
+    assert [(entry["earlier_tile_id"], entry["match"]) for entry in entries] == [
+        ("first", "repeated_readings"),
+        ("second", "same_positions"),
+    ]
 
 
 def test_adjacent_tiles_report_no_overlap(archive: Archive) -> None:

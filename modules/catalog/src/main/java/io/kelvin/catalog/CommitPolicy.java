@@ -76,7 +76,7 @@ public final class CommitPolicy {
             () -> new Dataset(new DatasetSummary(commit.getDataset())));
     // Even a replacement must not give the names of the tile that it ends to other sources.
     dataset.summary().checkSources(commit, List.of());
-    List<TileOverlap> overlaps = List.of();
+    DuplicateRules rules = null;
     Tile replaced = tiles.findLive(commit.getDataset(), commit.getTileId());
     // A lost tile's content was accepted before, and its neighbours can be lost with it.
     boolean isRestoration =
@@ -92,7 +92,7 @@ public final class CommitPolicy {
       DuplicateJudge judge =
           new DuplicateJudge(dataset.summary(), upload, auxiliaryNames, comparisons);
       PredecessorCheck predecessors = new PredecessorCheck(tiles, judge, upload, pending);
-      DuplicateRules rules =
+      rules =
           mayConflict
               ? new DuplicateRules(
                   tiles,
@@ -111,7 +111,6 @@ public final class CommitPolicy {
       }
       if (rules != null) {
         rules.addOutcome(outcome);
-        overlaps = rules.getOverlaps();
       }
     }
     if (replaced != null) {
@@ -127,7 +126,11 @@ public final class CommitPolicy {
       dataset.summary().checkUnitlessLegacyTiles(commit, endedTiles);
     }
     dataset.summary().checkDeclarations(commit, ended);
-    return acceptTile(outcome.build(), overlaps);
+    if (rules == null) {
+      return acceptTile(outcome.build(), List.of());
+    }
+    rules.checkRepeatedReadings();
+    return acceptTile(outcome.build(), rules.getOverlaps());
   }
 
   private static NewTile acceptTile(AddTile command, List<TileOverlap> overlaps) {
@@ -145,7 +148,10 @@ public final class CommitPolicy {
     return checks.checkNewSources(command);
   }
 
-  /** Compares a tile with the live tiles of lower versions. */
+  /**
+   * Compares a tile with the live tiles of lower versions. A neighbour whose readings it repeats,
+   * or may repeat, is reported only if no other tile is its duplicate.
+   */
   public DuplicateReport findEarlierDuplicate(long blobId, List<TileComparison> comparisons) {
     Tile tile = tiles.findByBlobId(blobId);
     if (tile == null || !tile.isLive() || tile.getBounds() == null) {
@@ -153,19 +159,24 @@ public final class CommitPolicy {
     }
     TileProfile profile = TileProfile.ofTile(tiles, tile);
     DuplicateJudge judge = new DuplicateJudge(tile.getSummary(), null, Set.of(), comparisons);
+    DuplicateReport neighbourReport = null;
     for (TileProfile other :
         new CandidateSearch(tiles, tile.owner().dataset(), judge).findEarlier(profile)) {
       Optional<Duplicate> duplicate = judge.findDuplicate(profile, other);
       if (duplicate.isPresent()) {
-        return new EarlierDuplicate(
-            other.record(),
-            duplicate.get().match(),
-            judge.listCommonMeasurements(profile, other).getFirst());
+        DuplicateMatch match = duplicate.get().match();
+        DuplicateReport report =
+            new EarlierDuplicate(
+                other.record(), match, judge.listCommonMeasurements(profile, other).getFirst());
+        if (match != DuplicateMatch.REPEATED_READINGS && match != DuplicateMatch.UNREADABLE) {
+          return report;
+        }
+        neighbourReport = Objects.requireNonNullElse(neighbourReport, report);
       }
       if (!judge.getMissingComparisons().isEmpty()) {
         return new MissingComparisons(judge.getMissingComparisons());
       }
     }
-    return new NoDuplicate();
+    return Objects.requireNonNullElseGet(neighbourReport, NoDuplicate::new);
   }
 }

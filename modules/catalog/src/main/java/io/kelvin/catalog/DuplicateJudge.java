@@ -124,29 +124,31 @@ final class DuplicateJudge {
     return result.getFirst().getValidPartnerShare() + result.getSecond().getValidPartnerShare() > 0;
   }
 
-  /**
-   * Compares the values of tiles whose positions and coordinates alone make them no duplicates.
-   * Products repeat scan lines, a margin or one boundary step, so those remain no duplicates.
-   */
+  /** Compares the values of tiles whose positions and coordinates alone make them no duplicates. */
   private Optional<Duplicate> findRepetition(TileProfile first, TileProfile second) {
     if (first.isLost() || second.isLost()) {
-      return Optional.empty();
+      return Optional.of(new Duplicate(second, DuplicateMatch.UNREADABLE, false))
+          .filter(_ -> !areParallelRuns(first, second) && !first.isOtherForecast(second));
     }
     Scope scope = areParallelRuns(first, second) ? Scope.COPIED_READINGS : Scope.SHARED_READINGS;
     return findComparison(first, second, scope)
         .map(TileComparison::getSharedReadings)
-        .filter(SharedReadings::getHasEqualValues)
         .flatMap(shared -> classifyRepetition(first, second, shared))
         .map(match -> new Duplicate(second, match, false));
   }
 
   private Optional<DuplicateMatch> classifyRepetition(
       TileProfile first, TileProfile second, SharedReadings shared) {
-    if (shared.getIsMajority() && first.mayCoincide(second) && areSelectable(first, second)) {
-      return Optional.of(DuplicateMatch.SAME_VALUES);
+    if (shared.getHasEqualValues()) {
+      if (shared.getIsMajority() && first.mayCoincide(second) && areSelectable(first, second)) {
+        return Optional.of(DuplicateMatch.SAME_VALUES);
+      }
+      if (shared.getHasSeveralSteps() && !first.hasEqualTimeRange(second)) {
+        return Optional.of(DuplicateMatch.REPEATED_STEPS);
+      }
     }
-    return shared.getHasSeveralSteps() && !first.hasEqualTimeRange(second)
-        ? Optional.of(DuplicateMatch.REPEATED_STEPS)
+    return !areParallelRuns(first, second) && RepeatedReadings.areRepeated(first, second, shared)
+        ? Optional.of(DuplicateMatch.REPEATED_READINGS)
         : Optional.empty();
   }
 

@@ -7,6 +7,7 @@ public enum DuplicateMatch {
   SAME_INSTRUMENT("is from the same platform and instrument, and covers the same area and time"),
   SAME_GRANULE("states the same orbit or scene, and covers the same area and time"),
   NEAR_POSITIONS("has the same shape and nearly the same positions and times"),
+  REPEATED_READINGS("has some of the same readings, with the same positions, times and values"),
   REPEATED_STEPS("has several of the same time steps, with the same positions and values"),
   SAME_VALUES(
       "has the same positions, times and values, and differs only in a coordinate that is no level"),

@@ -107,6 +107,18 @@ final class DuplicateRules {
     if (!rivals.isEmpty()) {
       outcome.addEndedBlobIds(chooseSupersededTile().getBlobId());
     }
+    for (Duplicate duplicate : duplicates) {
+      if (duplicate.match() != DuplicateMatch.REPEATED_READINGS) {
+        throw createConflict(duplicate);
+      }
+    }
+  }
+
+  /**
+   * Fails with CONFLICT if the upload repeats some readings of a tile. This is the last check,
+   * since the remedy of another conflict, such as a replacement, can settle it too.
+   */
+  void checkRepeatedReadings() {
     if (!duplicates.isEmpty()) {
       throw createConflict(duplicates.getFirst());
     }
@@ -139,6 +151,9 @@ final class DuplicateRules {
   /** Returns whether {@code replaced} was at least as close a duplicate as the upload is. */
   private boolean wasKept(TileProfile replaced, Duplicate duplicate) {
     TileProfile tile = duplicate.tile();
+    if (duplicate.match() == DuplicateMatch.REPEATED_READINGS) {
+      return hadOverlap(replaced, tile) && keepsDistinctions(replaced, tile);
+    }
     boolean wasDuplicate =
         (duplicate.match().hasCoincidingReadings()
                 && compareLevels(tile).relation() != Relation.DIFFERENT)
@@ -147,8 +162,25 @@ final class DuplicateRules {
                 || judge
                     .findDuplicate(replaced, tile)
                     .filter(earlier -> earlier.match() != DuplicateMatch.UNREADABLE)
+                    .filter(earlier -> earlier.match() != DuplicateMatch.REPEATED_READINGS)
                     .isPresent();
     return wasDuplicate && keepsDistinctions(replaced, tile);
+  }
+
+  /**
+   * Returns whether {@code replaced} shared readings with {@code tile} to the extent that the
+   * upload does. Their values do not matter, so that neighbours can be corrected in any order.
+   */
+  private boolean hadOverlap(TileProfile replaced, TileProfile tile) {
+    boolean hasEqualPositions = upload.hasEqualPositionHash(replaced);
+    if (replaced.isLost()) {
+      return hasEqualPositions;
+    }
+    Optional<DuplicateMatch> earlierMatch =
+        judge.findDuplicate(replaced, tile).map(Duplicate::match);
+    long minSharedCount = hasEqualPositions ? 1 : judge.countSharedReadings(upload, tile);
+    return earlierMatch.filter(DuplicateMatch::hasCoincidingReadings).isPresent()
+        || judge.countSharedReadings(replaced, tile) >= minSharedCount;
   }
 
   /** Returns whether the upload keeps all that told {@code replaced} and {@code tile} apart. */
@@ -233,14 +265,16 @@ final class DuplicateRules {
     String remedy =
         switch (duplicate.match()) {
           case UNREADABLE -> "restore or delete it";
-          case REPEATED_STEPS ->
-              "remove the %d readings that both have from this file"
-                  .formatted(judge.countSharedReadings(upload, tile));
+          case REPEATED_STEPS, REPEATED_READINGS ->
+              "remove the %d readings that both have %s from this file"
+                  .formatted(
+                      judge.countSharedReadings(upload, tile),
+                      RepeatedReadings.describeCommonTimes(upload.bounds(), tile.bounds()));
           default -> EXPLICIT_REPLACEMENT;
         };
     boolean isCovered =
         switch (duplicate.match()) {
-          case UNREADABLE -> false;
+          case UNREADABLE, REPEATED_READINGS -> false;
           case NEAR_POSITIONS, SAME_GRANULE, SAME_INSTRUMENT -> true;
           default -> upload.bounds().contains(tile.bounds());
         };

@@ -95,6 +95,12 @@ final class ReadingSample {
     return Math.ceilDiv(addedCount * partners.countMatchedReadings(), Math.max(1, readings.size()));
   }
 
+  /** Returns an estimate of how many of all added readings have a partner with their values. */
+  long estimateEqualCount() {
+    return Math.ceilDiv(
+        addedCount * equalPartners.countMatchedReadings(), Math.max(1, readings.size()));
+  }
+
   /** Returns whether the readings with a partner all have its values, and these vary. */
   boolean hasEqualValues() {
     return equalPartners.countMatchedReadings() == partners.countMatchedReadings()

@@ -146,6 +146,10 @@ final class SharedReadingCounter {
         .getSharedReadingsBuilder()
         .setIsMajority(2 * sample.estimatePartnerCount() > validCount)
         .setReadingCount(sample.estimatePartnerCount())
+        .setEqualCount(sample.estimateEqualCount())
+        .setHasVaryingVariable(
+            variableNames.stream()
+                .anyMatch(name -> first.getRange(name) > 0 || second.getRange(name) > 0))
         .setHasEqualValues(sample.hasEqualValues())
         .setHasSeveralSteps(hasRepeatedAnchorInFirst && hasRepeatedAnchorInSecond);
     return result.build();

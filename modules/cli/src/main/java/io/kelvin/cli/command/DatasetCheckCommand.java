@@ -29,7 +29,7 @@ final class DatasetCheckCommand implements Command {
     terminal.printNote(
         duplicateCount.get() == 0
             ? "No tile is a duplicate"
-            : "Duplicates: %d. Queries count their readings until `kelvin dataset delete-tile` deletes them"
+            : "Duplicates: %d. Queries count their readings until `kelvin dataset delete-tile` deletes them. If a tile has readings of its own too, replace it with a cropped file instead"
                 .formatted(duplicateCount.get()));
     return 0;
   }

@@ -331,7 +331,7 @@ paths:
                         tile_id: {type: string}
                         version: {type: integer}
                         earlier_tile_id: {type: string}
-                        match: {enum: [same_positions, shared_readings, same_values, repeated_steps, near_positions, same_granule, same_instrument, unreadable]}
+                        match: {enum: [same_positions, shared_readings, same_values, repeated_steps, repeated_readings, near_positions, same_granule, same_instrument, unreadable]}
                         description: {type: string}
                         variable: {type: string, description: A variable of both tiles}
                   next_after: {type: integer, description: Absent from the last page}
