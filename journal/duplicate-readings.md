@@ -44,6 +44,8 @@ Two fixtures of the upgrade tests were duplicates by the new rule: a "neighbour"
 
 ## Overlaps of half or less
 
+[A later decision](repeated-readings.md) replaces the report with a conflict where the values are equal.
+
 These were counted twice without a word, and so was a copy with another scalar coordinate.
 
 | Option | Verdict |
