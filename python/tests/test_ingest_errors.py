@@ -56,3 +56,14 @@ def test_empty_path_ingests_nothing(tmp_path: Path, monkeypatch: pytest.MonkeyPa
     monkeypatch.chdir(tmp_path)
     with pytest.raises(kelvin.KelvinError, match="a path is empty"):
         kelvin.connect("http://127.0.0.1:1", token="token").ingest("dataset", [""])
+
+
+def test_progress_bar_shows_why_an_upload_waits(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, capsys: pytest.CaptureFixture[str]
+) -> None:
+    script = tmp_path / "kelvin"
+    script.write_text("#!/bin/sh\nsleep 0.5\necho 'waiting: a.nc: it is being compared' >&2\n")
+    script.chmod(0o700)
+    monkeypatch.setenv("KELVIN_COMMAND", str(script))
+    kelvin.connect("http://127.0.0.1:1", token="token").ingest("dataset", tmp_path, progress=True)
+    assert "waiting: a.nc: it is being compared" in capsys.readouterr().err

@@ -4,7 +4,8 @@ import json
 import os
 import subprocess
 import tempfile
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import fields
 from typing import IO
@@ -32,6 +33,18 @@ def _write_path_list(paths: Sequence[str]) -> Iterator[IO[bytes]]:
         yield file
 
 
+def _read_notes(error_output: Iterable[str], progress_bar: tqdm) -> str:
+    """Return the command's notes. The progress bar shows at once why an upload waits."""
+    notes = []
+    for line in error_output:
+        if line.startswith("waiting: "):
+            progress_bar.set_postfix_str(line.strip(), refresh=False)
+            progress_bar.update(0)
+        else:
+            notes.append(line)
+    return "".join(notes)
+
+
 def run_ingest(
     transport: Transport, flags: Sequence[str], dataset: str, paths: Sequence[str], progress: bool | None
 ) -> list[Acknowledgement]:
@@ -39,22 +52,26 @@ def run_ingest(
     acknowledgements: list[Acknowledgement] = []
     failures: list[tuple[str, KelvinError]] = []
     crash_lines: list[str] = []  # a JVM that crashes reports that on standard output
+    is_hidden = None if progress is None else not progress
     with (
         _write_path_list(paths) as path_file,
-        tempfile.TemporaryFile("w+", encoding="utf-8", errors="replace") as error_output,
+        tqdm(unit=" tiles", disable=is_hidden, delay=0.2, miniters=0, leave=False) as progress_bar,
+        ThreadPoolExecutor(max_workers=1) as note_reader,
         subprocess.Popen(
             [*command, "--", dataset, "-"],
             env=build_environment(transport),
             stdin=path_file,
             stdout=subprocess.PIPE,
-            stderr=error_output,
+            stderr=subprocess.PIPE,
             encoding="utf-8",
             errors="replace",
         ) as process,
     ):
         try:
-            is_hidden = None if progress is None else not progress
-            for line in tqdm(process.stdout, unit=" tiles", disable=is_hidden, delay=0.2, leave=False):
+            pending_notes = note_reader.submit(_read_notes, process.stderr, progress_bar)
+            for line in process.stdout:
+                progress_bar.set_postfix_str("", refresh=False)
+                progress_bar.update()
                 if not (line.startswith("{") and line.endswith("}\n")):
                     crash_lines.append(line)
                     continue
@@ -72,8 +89,7 @@ def run_ingest(
             process.terminate()
             raise
         exit_status = process.wait()
-        error_output.seek(0)
-        notes = error_output.read()
+        notes = pending_notes.result()
     if exit_status != 0 and (crash_lines or not failures or exit_status not in _FAILURE_STATUSES):
         raise KelvinError(
             f"`kelvin ingest` ended early with status {exit_status}, after {len(acknowledgements)} file(s) were saved"

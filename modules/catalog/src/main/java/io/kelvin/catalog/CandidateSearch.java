@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 
 /** Finds the live tiles of a dataset that may be duplicates of a tile, in order of version. */
 record CandidateSearch(TileTable tiles, Dataset dataset, DuplicateJudge judge) {
@@ -39,11 +40,13 @@ record CandidateSearch(TileTable tiles, Dataset dataset, DuplicateJudge judge) {
   /** Returns only tiles up to {@code lastVersion}. */
   List<TileProfile> findForUpload(TileProfile upload, CommitTile commit, long lastVersion) {
     LevelFilter filter = createFilter(upload);
-    SampleIndex index = tiles.getSampleIndex();
-    List<Tile> found = findByPositions(upload, filter);
-    found.addAll(index.findNearTiles(commit, upload.bounds(), filter::includesHandle));
-    found.addAll(index.findUnsampledTiles(commit, upload.bounds(), filter::includesHandle));
-    found.removeIf(other -> other.getVersion() > lastVersion);
+    IntPredicate isEligible =
+        handle -> filter.includesHandle(handle) && tiles.getVersion(handle) <= lastVersion;
+    List<Tile> found =
+        new RunSearch(tiles, judge, upload)
+            .findTiles(
+                isIncluded -> findIndexed(upload, commit, isEligible.and(isIncluded)),
+                MAX_OVERLAPPING_COUNT);
     return selectCandidates(
         upload, found, findOverlapping(upload.getSearchBounds(), lastVersion + 1, filter));
   }
@@ -52,14 +55,14 @@ record CandidateSearch(TileTable tiles, Dataset dataset, DuplicateJudge judge) {
   List<TileProfile> findEarlier(TileProfile tile) {
     long version = tile.record().getVersion();
     LevelFilter filter = createFilter(tile);
-    List<Tile> found = findByPositions(tile, filter);
+    List<Tile> found = findByPositions(tile, filter::includesHandle);
     found.removeIf(other -> other.getVersion() >= version);
     return selectCandidates(tile, found, findOverlapping(tile.getSearchBounds(), version, filter));
   }
 
   /** Returns the tiles up to {@code lastVersion} that may have the positions of {@code tile}. */
   List<TileProfile> findEqual(TileProfile tile, long lastVersion) {
-    List<Tile> found = findByPositions(tile, createFilter(tile));
+    List<Tile> found = findByPositions(tile, createFilter(tile)::includesHandle);
     found.removeIf(other -> other.getVersion() > lastVersion);
     return selectCandidates(tile, found, List.of());
   }
@@ -68,15 +71,22 @@ record CandidateSearch(TileTable tiles, Dataset dataset, DuplicateJudge judge) {
     return new LevelFilter(tiles, judge.getLevels().mapLevelHashes(tile));
   }
 
-  private List<Tile> findByPositions(TileProfile tile, LevelFilter filter) {
+  private List<Tile> findIndexed(TileProfile upload, CommitTile commit, IntPredicate isIncluded) {
+    List<Tile> found = findByPositions(upload, isIncluded);
+    found.addAll(tiles.getSampleIndex().findNearTiles(commit, upload.bounds(), isIncluded));
+    found.addAll(tiles.getSampleIndex().findUnsampledTiles(commit, upload.bounds(), isIncluded));
+    return found;
+  }
+
+  private List<Tile> findByPositions(TileProfile tile, IntPredicate isIncluded) {
     PositionIndex index = tiles.getPositionIndex();
     String name = dataset.summary().getName();
     List<Tile> found =
         new ArrayList<>(
-            index.findUnhashedTiles(name, tile.record().getReadingCount(), tile.bounds()));
+            index.findUnhashedTiles(
+                name, tile.record().getReadingCount(), tile.bounds(), isIncluded));
     tile.positionHash()
-        .ifPresent(
-            hash -> found.addAll(index.findByPositionHash(name, hash, filter::includesHandle)));
+        .ifPresent(hash -> found.addAll(index.findByPositionHash(name, hash, isIncluded)));
     return found;
   }
 

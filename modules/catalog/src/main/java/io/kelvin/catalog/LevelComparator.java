@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Compares the coordinates of two tiles other than position and time, and their platforms. */
@@ -65,9 +66,20 @@ final class LevelComparator {
    * Returns the levels by which a tile that states another hash has {@link #haveDifferentLevels}.
    */
   Map<String, Long> mapLevelHashes(TileProfile tile) {
+    return mapConstantHashes(tile, CoordinateHashes::isLevelName);
+  }
+
+  /** Returns the other coordinates by which a tile that states another hash is SELECTABLE. */
+  Map<String, Long> mapRunHashes(TileProfile tile) {
+    return mapConstantHashes(
+        tile,
+        name -> tile.coordinateHashes().containsKey(name) && !CoordinateHashes.isLevelName(name));
+  }
+
+  private Map<String, Long> mapConstantHashes(TileProfile tile, Predicate<String> isIncluded) {
     Map<String, Long> hashesByName = new TreeMap<>();
     tile.variableNames().stream()
-        .filter(name -> CoordinateHashes.isLevelName(name) && isConstant(name))
+        .filter(name -> isIncluded.test(name) && isConstant(name))
         .forEach(name -> hashesByName.put(name, getHash(tile, name)));
     hashesByName.values().removeIf(hash -> hash == CoordinateHashes.UNKNOWN);
     return hashesByName;

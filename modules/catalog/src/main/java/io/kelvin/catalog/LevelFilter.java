@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  * include a tile of another level, but never excludes one of the same.
  */
 final class LevelFilter {
+  /** One decision has two filters, which must not evict each other's tags. */
+  private static final int MAX_NAME_COUNT = RowBlock.MAX_TAG_COLUMN_COUNT / 2;
+
   private static final char UNREAD_TAG = 0;
 
   /** The tile does not state the level as a variable with a known hash. */
@@ -25,11 +28,10 @@ final class LevelFilter {
 
   private @Nullable NumberedBlock currentOwner;
 
-  /** Takes the result of {@link LevelComparator#mapLevelHashes}. */
+  /** Takes the result of {@link LevelComparator#mapLevelHashes} or of mapRunHashes. */
   LevelFilter(TileTable tiles, Map<String, Long> hashesByName) {
     this.tiles = tiles;
-    names =
-        hashesByName.keySet().stream().limit(RowBlock.MAX_TAG_COLUMN_COUNT).toArray(String[]::new);
+    names = hashesByName.keySet().stream().limit(MAX_NAME_COUNT).toArray(String[]::new);
     expectedTags = new char[names.length];
     for (int index = 0; index < names.length; index++) {
       expectedTags[index] =

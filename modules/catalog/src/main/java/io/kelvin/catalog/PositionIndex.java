@@ -44,12 +44,13 @@ final class PositionIndex extends LiveTileIndex {
   }
 
   /** Returns the tiles without a position hash that have this reading count and these bounds. */
-  List<Tile> findUnhashedTiles(String dataset, long readingCount, Bounds bounds) {
+  List<Tile> findUnhashedTiles(
+      String dataset, long readingCount, Bounds bounds, IntPredicate isIncluded) {
     Extent extent = Extent.of(readingCount, bounds);
     return findTiles(
         dataset,
         extent.getKey(),
-        _ -> true,
+        isIncluded,
         tile ->
             tile.getDetails().positionHash().isEmpty()
                 && extent.equals(getExtent(tile, tile.getDetails())));

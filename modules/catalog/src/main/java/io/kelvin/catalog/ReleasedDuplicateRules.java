@@ -59,7 +59,8 @@ final class ReleasedDuplicateRules {
     if (bounds != null && commit.hasPositionHash() && !commit.getKeepBoth()) {
       PositionIndex index = tiles.getPositionIndex();
       candidates.addAll(
-          index.findUnhashedTiles(commit.getDataset(), commit.getReadingCount(), bounds));
+          index.findUnhashedTiles(
+              commit.getDataset(), commit.getReadingCount(), bounds, _ -> true));
       candidates.addAll(
           index.findByPositionHash(commit.getDataset(), commit.getPositionHash(), _ -> true));
       nearTiles.addAll(tiles.getSampleIndex().findNearTiles(commit, bounds, _ -> true));

@@ -26,7 +26,7 @@ final class RowBlock {
   static final int CAPACITY_LOG2 = 14;
   static final int CAPACITY = 1 << CAPACITY_LOG2;
 
-  static final int MAX_TAG_COLUMN_COUNT = 4;
+  static final int MAX_TAG_COLUMN_COUNT = 8;
 
   /** The replica set id of a purged row. */
   private static final int PURGED = -1;

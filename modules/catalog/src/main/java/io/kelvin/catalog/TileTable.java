@@ -87,6 +87,10 @@ final class TileTable {
     return new Tile(getOwner(handle), handle & (RowBlock.CAPACITY - 1));
   }
 
+  long getVersion(int handle) {
+    return getOwner(handle).block().getVersion(handle & (RowBlock.CAPACITY - 1));
+  }
+
   NumberedBlock getOwner(int handle) {
     return Objects.requireNonNull(blocksByNumber.get(handle >>> RowBlock.CAPACITY_LOG2));
   }

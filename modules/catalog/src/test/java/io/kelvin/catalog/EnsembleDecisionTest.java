@@ -28,6 +28,31 @@ class EnsembleDecisionTest {
   }
 
   @Test
+  void decisionOnARunDecodesABoundedNumberOfOtherRuns() {
+    long smallBytes = measureDecisionBytes("run", 1_500);
+    long largeBytes = measureDecisionBytes("run", 15_000);
+    assertTrue(largeBytes < 3 * smallBytes, smallBytes + " and " + largeBytes + " bytes");
+  }
+
+  @Test
+  void sameRunAndTheNewestRunsWithACommonVariableRemainCandidates() {
+    addMembers("run", 2_000);
+    for (int run = 2_000; run < 3_500; run++) {
+      CommitTile.Builder commit = addCoordinate(createCommit("wind-" + run), "run", run, run);
+      commit.getVariablesBuilder(1).setName("wind");
+      commit.getMetadataBuilder().addAuxiliaryNames("run");
+      addTile(commit);
+    }
+    CommitTile.Builder upload = addCoordinate(createCommit("copy"), "run", 7, 7);
+    upload.getMetadataBuilder().addAuxiliaryNames("run");
+    assertEquals(
+        IntStream.concat(IntStream.of(7), IntStream.range(1_968, 2_000))
+            .mapToObj(run -> "run-" + run)
+            .toList(),
+        listComparedTileIds(upload));
+  }
+
+  @Test
   void tilesOfTheSameOrAnUnstatedMemberRemainCandidates() {
     addMembers("member", 200);
     addTile(createCommit("unstated"));
