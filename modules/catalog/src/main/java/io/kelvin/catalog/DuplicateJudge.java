@@ -115,7 +115,7 @@ final class DuplicateJudge {
                     .map(match -> new Duplicate(second, match, isCovered(result.getSecond())))
                     .or(
                         () ->
-                            hasValidPartner(result)
+                            hasValidPartner(result) || result.getMayShareReadings()
                                 ? findRepetition(first, second)
                                 : Optional.empty()));
   }
@@ -271,14 +271,20 @@ final class DuplicateJudge {
   }
 
   private CompareTilesRequest createRequest(TileProfile first, TileProfile second, Scope scope) {
+    boolean mayBeNearUnsampled = first.mayBeNearUnsampled(second);
     CompareTilesRequest.Builder request =
         CompareTilesRequest.newBuilder()
             .setScope(scope)
+            .setOmitsFootprints(
+                !first.hasNearSample(second)
+                    && !mayBeNearUnsampled
+                    && compareIdentities(first, second).isEmpty())
+            .setAllowsEstimate(first.isOtherForecast(second) || scope == Scope.COPIED_READINGS)
             .setNeedsSimultaneousShare(
                 compareIdentities(first, second)
                     .equals(Optional.of(DuplicateMatch.SAME_INSTRUMENT)))
-            .setFirst(first.toComparedTile())
-            .setSecond(second.toComparedTile())
+            .setFirst(first.toComparedTile(false))
+            .setSecond(second.toComparedTile(mayBeNearUnsampled))
             .addAllVariableNames(listCommonMeasurements(first, second))
             .addAllCoordinateNames(levels.listCoordinateNames(first, second));
     PositionSample sample = first.sample();

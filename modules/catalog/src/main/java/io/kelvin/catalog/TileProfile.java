@@ -202,12 +202,13 @@ record TileProfile(
         && SampleIndex.hasNearTimes(bounds, other.bounds);
   }
 
-  CompareTilesRequest.Tile toComparedTile() {
+  /** Only a tile whose position hash is requested is matched with an upload's sample. */
+  CompareTilesRequest.Tile toComparedTile(boolean needsSampleMatch) {
     return CompareTilesRequest.Tile.newBuilder()
         .setTileId(getTileId())
         .setBlobId(getBlobId())
         .setIndexLength(record.getIndexLength())
-        .setNeedsPositionHash(positionHash.isEmpty() || (sample == null && !isUpload()))
+        .setNeedsPositionHash(positionHash.isEmpty() || needsSampleMatch)
         .build();
   }
 }

@@ -11,55 +11,76 @@ import java.util.stream.Stream;
  * Finds the readings of a sample that have a partner among the probes: a reading at the same time,
  * within a tolerance, and optionally with the same values.
  *
- * <p>The readings are sorted by a hash of the fields that must be equal. Each run of one hash is an
- * implicit k-d tree of latitude and longitude, whose root is the run's middle element. A probe
+ * <p>The readings are in a hash table, by their cell and the fields that must be equal. Each bucket
+ * is an implicit k-d tree of latitude and longitude, whose root is its middle element. A probe
  * skips the subtrees that are fully matched, so its amortized cost is at most the square root of
- * the run's length, however dense the readings are.
+ * the bucket's length, however dense the readings are.
  */
 final class PartnerSearch {
   /** Covers the rounding of a normalized longitude, so that the tree prunes no partner. */
-  private static final double ROUNDING_DEGREES = 1e-9;
+  static final double ROUNDING_DEGREES = 1e-9;
 
   private final double toleranceDegrees;
   private final boolean comparesValues;
   private final Reading[] readings;
-  private final long[] runKeys;
 
-  /** The index of each run's first reading, followed by the length of {@link #readings}. */
-  private final int[] runStarts;
+  /** The index of each bucket's first reading, followed by the length of {@link #readings}. */
+  private final int[] bucketStarts;
 
   /** By the index of a subtree's root. */
   private final int[] unmatchedCounts;
 
-  private final BitSet matchedIndices = new BitSet();
+  private final BitSet matchedIndices;
 
   PartnerSearch(List<Reading> sample, double toleranceDegrees, boolean comparesValues) {
     this.toleranceDegrees = toleranceDegrees;
     this.comparesValues = comparesValues;
-    readings = sample.toArray(Reading[]::new);
-    Arrays.sort(readings, Comparator.comparingLong(this::computeKey));
-    runKeys = Arrays.stream(readings).mapToLong(this::computeKey).distinct().toArray();
-    runStarts = new int[runKeys.length + 1];
+    readings = new Reading[sample.size()];
+    matchedIndices = new BitSet(readings.length);
     unmatchedCounts = new int[readings.length];
-    for (int run = 0, end = 0; run < runKeys.length; run++) {
-      while (end < readings.length && computeKey(readings[end]) == runKeys[run]) {
-        end++;
-      }
-      runStarts[run + 1] = end;
-      buildTree(runStarts[run], end, true);
+    bucketStarts = new int[Integer.highestOneBit(Math.max(1, 2 * readings.length - 1)) + 1];
+    int[] buckets = new int[readings.length];
+    for (int index = 0; index < readings.length; index++) {
+      Reading reading = sample.get(index);
+      buckets[index] =
+          findBucket(
+              CoordinateFilter.getRow(reading.lat()),
+              CoordinateFilter.getColumn(reading.lon()),
+              reading);
+      bucketStarts[buckets[index]]++;
+    }
+    for (int bucket = 1; bucket < bucketStarts.length; bucket++) {
+      bucketStarts[bucket] += bucketStarts[bucket - 1];
+    }
+    for (int index = 0; index < readings.length; index++) {
+      readings[--bucketStarts[buckets[index]]] = sample.get(index);
+    }
+    for (int bucket = 0; bucket + 1 < bucketStarts.length; bucket++) {
+      buildTree(bucketStarts[bucket], bucketStarts[bucket + 1], true);
     }
   }
 
   /** Marks the readings whose partner {@code probe} is. */
   void matchPartners(Reading probe) {
-    int run = Arrays.binarySearch(runKeys, computeKey(probe));
-    if (run < 0) {
-      return;
+    double marginDegrees = toleranceDegrees + ROUNDING_DEGREES;
+    long northRow = CoordinateFilter.getRow(probe.lat() + marginDegrees);
+    long westColumn = CoordinateFilter.getColumn(probe.lon() - marginDegrees);
+    long eastColumn = CoordinateFilter.getColumn(probe.lon() + marginDegrees);
+    for (long row = CoordinateFilter.getRow(probe.lat() - marginDegrees); row <= northRow; row++) {
+      searchBucket(findBucket(row, westColumn, probe), probe);
+      if (eastColumn != westColumn) {
+        searchBucket(findBucket(row, eastColumn, probe), probe);
+      }
     }
+  }
+
+  private void searchBucket(int bucket, Reading probe) {
+    int start = bucketStarts[bucket];
+    int end = bucketStarts[bucket + 1];
     double lon = normalizeLongitude(probe.lon());
-    searchTree(runStarts[run], runStarts[run + 1], true, probe, lon);
+    searchTree(start, end, true, probe, lon);
     if (Math.abs(lon) + toleranceDegrees + ROUNDING_DEGREES >= 180) {
-      searchTree(runStarts[run], runStarts[run + 1], true, probe, lon - Math.copySign(360, lon));
+      searchTree(start, end, true, probe, lon - Math.copySign(360, lon));
     }
   }
 
@@ -72,7 +93,9 @@ final class PartnerSearch {
   }
 
   private void buildTree(int start, int end, boolean splitsLatitude) {
-    if (start < end) {
+    if (end - start == 1) {
+      unmatchedCounts[start] = 1;
+    } else if (start < end) {
       Arrays.sort(
           readings,
           start,
@@ -119,10 +142,10 @@ final class PartnerSearch {
         && reading.hasPosition(probe.lat(), probe.lon(), toleranceDegrees);
   }
 
-  private long computeKey(Reading reading) {
-    // The addition turns -0.0 into 0.0.
-    return Double.doubleToLongBits(reading.timeMillis() + 0.0) * 0x9e3779b97f4a7c15L
-        + (comparesValues ? reading.valueHash() : 0);
+  private int findBucket(long row, long column, Reading reading) {
+    long cellHash = CoordinateFilter.hashCell(row, column, reading.timeMillis());
+    long key = CoordinateFilter.mixBits(cellHash + (comparesValues ? reading.valueHash() : 0));
+    return (int) key & (bucketStarts.length - 2);
   }
 
   private static double getCoordinate(Reading reading, boolean isLatitude) {

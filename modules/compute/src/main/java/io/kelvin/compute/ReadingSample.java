@@ -2,10 +2,11 @@ package io.kelvin.compute;
 
 import io.kelvin.core.PositionSample;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A uniform random sample of one tile's readings, which counts those that have a partner among the
@@ -23,62 +24,58 @@ final class ReadingSample {
   /** An overlap of 0.1% of the readings is missed in 1.7% of the samples. */
   static final int CAPACITY = 4096;
 
-  /** A cell is wider than twice the tolerance, so a reading has partners in at most four. */
-  private static final int CELLS_PER_DEGREE = 2048;
-
-  private static final int FILTER_BITS_LOG2 = 18;
+  /** The sampled readings, indexed for probes. Most probes end at the filter. */
+  private record Index(
+      CoordinateFilter filter, PartnerSearch partners, PartnerSearch equalPartners) {}
 
   private final double toleranceDegrees;
+  private final int capacity;
   private final SplittableRandom random = new SplittableRandom(1);
   private final List<Reading> readings = new ArrayList<>();
   private long addedCount;
-
-  /**
-   * Has a bit for each cell in which a sampled reading can have a partner; most probes end here.
-   */
-  private final BitSet cellFilter = new BitSet(1 << FILTER_BITS_LOG2);
-
-  private PartnerSearch partners;
-  private PartnerSearch equalPartners;
+  private @Nullable Index index;
 
   ReadingSample(double toleranceDegrees) {
+    this(toleranceDegrees, CAPACITY);
+  }
+
+  /** The counts are exact if at most {@code capacity} readings are added. */
+  ReadingSample(double toleranceDegrees, int capacity) {
     this.toleranceDegrees = toleranceDegrees;
-    partners = new PartnerSearch(readings, toleranceDegrees, false);
-    equalPartners = partners;
+    this.capacity = capacity;
   }
 
   void addReading(double lat, double lon, double timeMillis, long valueHash) {
-    if (addedCount++ < CAPACITY) {
+    if (addedCount++ < capacity) {
       readings.add(new Reading(lat, lon, timeMillis, valueHash));
       return;
     }
-    long index = (long) (random.nextDouble() * addedCount);
-    if (index < CAPACITY) {
-      readings.set((int) index, new Reading(lat, lon, timeMillis, valueHash));
+    long replacedIndex = (long) (random.nextDouble() * addedCount);
+    if (replacedIndex < capacity) {
+      readings.set((int) replacedIndex, new Reading(lat, lon, timeMillis, valueHash));
     }
   }
 
   void seal() {
-    partners = new PartnerSearch(readings, toleranceDegrees, false);
-    equalPartners = new PartnerSearch(readings, toleranceDegrees, true);
-    for (Reading reading : readings) {
-      for (int corner = 0; corner < 4; corner++) {
-        long cell =
-            hashCell(
-                reading.lat() + ((corner & 1) == 0 ? -toleranceDegrees : toleranceDegrees),
-                reading.lon() + ((corner & 2) == 0 ? -toleranceDegrees : toleranceDegrees),
-                reading.timeMillis());
-        cellFilter.set(getFilterBit(cell));
-      }
+    if (!readings.isEmpty()) {
+      CoordinateFilter filter =
+          new CoordinateFilter(CoordinateFilter.ALL_COORDINATE_COUNT, readings.size());
+      readings.forEach(
+          reading -> filter.addReading(reading.lat(), reading.lon(), reading.timeMillis()));
+      index =
+          new Index(
+              filter,
+              new PartnerSearch(readings, toleranceDegrees, false),
+              new PartnerSearch(readings, toleranceDegrees, true));
     }
   }
 
   /** Marks the sampled readings whose partner this reading is. */
   void probeReading(double lat, double lon, double timeMillis, long valueHash) {
-    if (cellFilter.get(getFilterBit(hashCell(lat, lon, timeMillis)))) {
+    if (index != null && index.filter().mayContain(lat, lon, timeMillis)) {
       Reading probe = new Reading(lat, lon, timeMillis, valueHash);
-      partners.matchPartners(probe);
-      equalPartners.matchPartners(probe);
+      index.partners().matchPartners(probe);
+      index.equalPartners().matchPartners(probe);
     }
   }
 
@@ -90,39 +87,34 @@ final class ReadingSample {
     return readings;
   }
 
+  long getAddedCount() {
+    return addedCount;
+  }
+
   /** Returns an estimate of how many of all added readings have a partner. */
   long estimatePartnerCount() {
-    return Math.ceilDiv(addedCount * partners.countMatchedReadings(), Math.max(1, readings.size()));
+    return extrapolateCount(countMatchedReadings());
   }
 
-  /** Returns an estimate of how many of all added readings have a partner with their values. */
-  long estimateEqualCount() {
-    return Math.ceilDiv(
-        addedCount * equalPartners.countMatchedReadings(), Math.max(1, readings.size()));
+  /** Returns the number of added readings that {@code sampledCount} sampled ones stand for. */
+  long extrapolateCount(long sampledCount) {
+    return Math.ceilDiv(addedCount * sampledCount, Math.max(1, readings.size()));
   }
 
-  /** Returns whether the readings with a partner all have its values, and these vary. */
-  boolean hasEqualValues() {
-    return equalPartners.countMatchedReadings() == partners.countMatchedReadings()
-        && partners.streamMatchedReadings().mapToLong(Reading::valueHash).distinct().count() > 1;
+  /** Returns the sampled readings that have a partner with their values. */
+  Stream<Reading> streamEqualReadings() {
+    return index == null ? Stream.empty() : index.equalPartners().streamMatchedReadings();
   }
 
   float getPartnerShare() {
-    return (float) partners.countMatchedReadings() / Math.max(1, readings.size());
+    return (float) countMatchedReadings() / Math.max(1, readings.size());
   }
 
   float computeShare(Predicate<Reading> predicate) {
     return (float) readings.stream().filter(predicate).count() / Math.max(1, readings.size());
   }
 
-  private static long hashCell(double lat, double lon, double timeMillis) {
-    long row = (long) Math.floor(lat * CELLS_PER_DEGREE);
-    long column = Math.floorMod((long) Math.floor(lon * CELLS_PER_DEGREE), 360 * CELLS_PER_DEGREE);
-    long multiplier = 0x9e3779b97f4a7c15L;
-    return (((row << 20) + column) * multiplier + (long) timeMillis) * multiplier;
-  }
-
-  private static int getFilterBit(long cell) {
-    return (int) (cell >>> (Long.SIZE - FILTER_BITS_LOG2));
+  private int countMatchedReadings() {
+    return index == null ? 0 : index.partners().countMatchedReadings();
   }
 }

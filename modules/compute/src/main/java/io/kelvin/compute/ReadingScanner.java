@@ -1,142 +1,101 @@
 package io.kelvin.compute;
 
+import io.kelvin.compute.DecodedChunk.Variable;
 import io.kelvin.compute.StoredTileReader.ColumnChunk;
-import io.kelvin.format.ColumnDecoder;
-import io.kelvin.format.ReadingHasher;
 import io.kelvin.format.TileIndex;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
 
-/** One pass over the readings of a stored tile that have valid coordinates, a chunk at a time. */
+/** One pass over some columns of some chunks of a stored tile, in the order of the chunks. */
 final class ReadingScanner {
-  interface Visitor {
-    void visitReading(double lat, double lon, double timeMillis, boolean isValid, long valueHash);
+  /**
+   * What a scan decodes. A reading is valid if one of {@code variables} has a value, or if there
+   * are none.
+   *
+   * @param coordinateCount how many of time, lat and lon, in that order
+   * @param prefetchBytes limits the bytes of one request, unless a column chunk is longer
+   */
+  record Projection(
+      int coordinateCount, List<Variable> variables, boolean hashesValues, long prefetchBytes) {
+    static Projection ofCoordinates(int coordinateCount, long prefetchBytes) {
+      return new Projection(coordinateCount, List.of(), false, prefetchBytes);
+    }
   }
+
+  /** {@code variableIndex} is negative for a coordinate. */
+  private record PlannedRead(ColumnChunk columnChunk, int variableIndex) {}
+
+  private static final List<Integer> COORDINATE_COLUMNS =
+      List.of(TileIndex.TIME_COLUMN, TileIndex.LAT_COLUMN, TileIndex.LON_COLUMN);
+
+  private static final int MAX_PLANNED_READ_COUNT = 4096;
 
   private final StoredTileReader reader;
   private final TileIndex index;
-  private final List<Integer> variableColumns;
-  private final @Nullable ReadingHasher hasher;
-  private final Visitor visitor;
-  private final ColumnDecoder decoder = new ColumnDecoder();
-  private final double[] page = new double[ColumnDecoder.OUTPUT_LENGTH];
-  private final double[][] coordinates =
-      new double[TileIndex.TIME_COLUMN + 1][TileIndex.MAX_CHUNK_READINGS];
-
-  /** The current chunk's coarse columns, if lat or lon is decoded together with one. */
-  private final ByteBuffer[] coarseBytes = new ByteBuffer[2];
-
-  private final boolean[] isValid = new boolean[TileIndex.MAX_CHUNK_READINGS];
-  private final long[] valueHashes = new long[TileIndex.MAX_CHUNK_READINGS];
+  private final Projection projection;
+  private final BitSet chunks;
+  private final DecodedChunk decoded;
+  private final Consumer<DecodedChunk> consumer;
+  private final Deque<PlannedRead> plannedReads = new ArrayDeque<>();
   private final CompletableFuture<Void> completion = new CompletableFuture<>();
-  private IntPredicate chunkFilter = _ -> true;
-  private boolean hashesValues;
+  private int lastPlannedChunk = -1;
+  private int lastStartedChunk = -1;
 
-  /**
-   * A reading is valid if one of {@code variableColumns} has a value, or if there are none. The
-   * {@code hasher} receives the coordinates too.
-   */
-  ReadingScanner(
+  private ReadingScanner(
       StoredTileReader reader,
-      TileIndex index,
-      List<Integer> variableColumns,
-      @Nullable ReadingHasher hasher,
-      Visitor visitor) {
+      Projection projection,
+      BitSet chunks,
+      DecodedChunk decoded,
+      Consumer<DecodedChunk> consumer) {
     this.reader = reader;
-    this.index = index;
-    this.variableColumns = variableColumns;
-    this.hasher = hasher;
-    this.visitor = visitor;
+    index = reader.getOutline().index();
+    this.projection = projection;
+    this.chunks = chunks;
+    this.decoded = decoded;
+    this.consumer = consumer;
   }
 
-  CompletableFuture<Void> scanTile() {
-    scanChunk(0);
-    return completion;
+  /** The {@code consumer} can end the scan early by clearing {@code chunks}. */
+  static CompletableFuture<Void> scanChunks(
+      StoredTileReader reader,
+      Projection projection,
+      BitSet chunks,
+      DecodedChunk decoded,
+      Consumer<DecodedChunk> consumer) {
+    ReadingScanner scanner = new ReadingScanner(reader, projection, chunks, decoded, consumer);
+    scanner.readNextColumns();
+    return scanner.completion;
   }
 
-  /** Scans only the chunks that pass {@code filter}, and hashes the variables' values too. */
-  CompletableFuture<Void> scanValues(IntPredicate filter) {
-    chunkFilter = filter;
-    hashesValues = true;
-    return scanTile();
-  }
-
-  private void scanChunk(int firstChunk) {
-    int chunk = firstChunk;
-    while (chunk < index.getChunkCount() && !chunkFilter.test(chunk)) {
-      chunk++;
+  /** Starts each read from the last one's completion; nested futures could exceed the stack. */
+  private void readNextColumns() {
+    for (int chunk = chunks.nextSetBit(lastPlannedChunk + 1);
+        chunk >= 0 && plannedReads.size() < MAX_PLANNED_READ_COUNT;
+        chunk = chunks.nextSetBit(chunk + 1)) {
+      planChunk(chunk);
     }
-    if (chunk == index.getChunkCount()) {
+    if (plannedReads.isEmpty() || chunks.isEmpty()) {
       completion.complete(null);
-    } else {
-      readChunk(chunk);
+      return;
     }
-  }
-
-  private void readChunk(int chunk) {
-    Arrays.fill(isValid, areAllValid(chunk));
-    Arrays.fill(valueHashes, 0);
-    readColumns(chunk, listColumns(chunk));
-  }
-
-  private boolean areAllValid(int chunk) {
-    return variableColumns.isEmpty()
-        || variableColumns.stream().anyMatch(column -> index.getMissingCount(chunk, column) == 0);
-  }
-
-  private List<Integer> listColumns(int chunk) {
-    List<Integer> columns = new ArrayList<>();
-    for (int column = TileIndex.LAT_COLUMN; column <= TileIndex.TIME_COLUMN; column++) {
-      int keyColumn = index.findKeyColumn(chunk, column);
-      if (keyColumn != column && !columns.contains(keyColumn)) {
-        columns.add(keyColumn);
-      }
-      columns.add(column);
-    }
-    if (!areAllValid(chunk) || hashesValues) {
-      variableColumns.stream()
-          .filter(column -> index.getMissingCount(chunk, column) < index.getReadingCount(chunk))
-          .forEach(columns::add);
-    }
-    return columns;
-  }
-
-  /**
-   * Returns, lazily, the reads of {@code columns} of {@code chunk}, and then of the later chunks.
-   */
-  private Stream<ColumnChunk> streamReads(int chunk, List<Integer> columns) {
-    return IntStream.range(chunk, index.getChunkCount())
-        .filter(chunkFilter)
-        .boxed()
-        .flatMap(
-            next ->
-                (next == chunk ? columns : listColumns(next))
-                    .stream().map(column -> new ColumnChunk(next, column)));
-  }
-
-  /** Starts each read from the last one's completion; a chain of futures could exceed the stack. */
-  private void readColumns(int chunk, List<Integer> columns) {
-    int column = columns.removeFirst();
     reader
-        .readColumn(index, new ColumnChunk(chunk, column), streamReads(chunk, columns))
+        .readColumns(
+            plannedReads.stream().map(PlannedRead::columnChunk).iterator(),
+            projection.prefetchBytes())
         .thenAcceptAsync(
-            bytes -> {
-              decodeColumn(chunk, column, bytes);
-              if (columns.isEmpty()) {
-                visitChunk(chunk);
-                scanChunk(chunk + 1);
-              } else {
-                readColumns(chunk, columns);
+            columns -> {
+              for (int i = 0; i < columns.size() && !chunks.isEmpty(); i++) {
+                decodeColumn(plannedReads.removeFirst(), columns.get(i));
               }
+              readNextColumns();
             },
-            reader.getContext().tileExecutor())
+            reader.getExecutor())
         .exceptionally(
             failure -> {
               completion.completeExceptionally(failure);
@@ -144,47 +103,48 @@ final class ReadingScanner {
             });
   }
 
-  private void decodeColumn(int chunk, int column, ByteBuffer bytes) {
-    if (TileIndex.isCoarse(column)) {
-      coarseBytes[column - TileIndex.COARSE_LAT_COLUMN] = bytes;
-      return;
+  private void planChunk(int chunk) {
+    lastPlannedChunk = chunk;
+    List<Integer> columns = new ArrayList<>();
+    for (int column : COORDINATE_COLUMNS.subList(0, projection.coordinateCount())) {
+      int keyColumn = index.findKeyColumn(chunk, column);
+      if (keyColumn != column && !columns.contains(keyColumn)) {
+        columns.add(keyColumn);
+      }
+      columns.add(column);
     }
-    boolean isCoordinate = column <= TileIndex.TIME_COLUMN;
-    decoder.open(
-        index,
-        chunk,
-        column,
-        needed -> needed == column ? bytes : coarseBytes[needed - TileIndex.COARSE_LAT_COLUMN]);
-    long multiplier = 0x9e3779b97f4a7c15L * (2 * variableColumns.indexOf(column) + 1);
-    int start = 0;
-    for (int length = decoder.read(page); length > 0; length = decoder.read(page)) {
-      if (isCoordinate) {
-        System.arraycopy(page, 0, coordinates[column], start, length);
-      } else {
-        for (int i = 0; i < length; i++) {
-          if (!Double.isNaN(page[i])) {
-            isValid[start + i] = true;
-            // A copy may store the values as float32.
-            valueHashes[start + i] +=
-                hashesValues ? (Float.floatToIntBits((float) page[i]) + 1L) * multiplier : 0;
-          }
+    columns.forEach(
+        column -> plannedReads.add(new PlannedRead(new ColumnChunk(chunk, column), -1)));
+    if (projection.hashesValues() || !areAllValid(chunk)) {
+      for (int variableIndex = 0; variableIndex < projection.variables().size(); variableIndex++) {
+        int column = projection.variables().get(variableIndex).column();
+        if (index.getMissingCount(chunk, column) < index.getReadingCount(chunk)) {
+          plannedReads.add(new PlannedRead(new ColumnChunk(chunk, column), variableIndex));
         }
       }
-      start += length;
-    }
-    if (isCoordinate && hasher != null) {
-      hasher.addColumn(chunk, column, coordinates[column], start);
     }
   }
 
-  private void visitChunk(int chunk) {
-    double[] lats = coordinates[TileIndex.LAT_COLUMN];
-    double[] lons = coordinates[TileIndex.LON_COLUMN];
-    double[] times = coordinates[TileIndex.TIME_COLUMN];
-    for (int i = 0, count = index.getReadingCount(chunk); i < count; i++) {
-      if (!Double.isNaN(lats[i] + lons[i] + times[i])) {
-        visitor.visitReading(lats[i], lons[i], times[i], isValid[i], valueHashes[i]);
-      }
+  private boolean areAllValid(int chunk) {
+    return projection.variables().isEmpty()
+        || projection.variables().stream()
+            .anyMatch(variable -> index.getMissingCount(chunk, variable.column()) == 0);
+  }
+
+  private void decodeColumn(PlannedRead read, ByteBuffer bytes) {
+    int chunk = read.columnChunk().chunk();
+    if (chunk != lastStartedChunk) {
+      lastStartedChunk = chunk;
+      decoded.startChunk(index, chunk, areAllValid(chunk), projection.hashesValues());
+    }
+    if (read.variableIndex() < 0) {
+      decoded.decodeCoordinate(index, read.columnChunk().column(), bytes);
+    } else {
+      Variable variable = projection.variables().get(read.variableIndex());
+      decoded.decodeVariable(index, variable, read.variableIndex(), bytes);
+    }
+    if (plannedReads.isEmpty() || plannedReads.getFirst().columnChunk().chunk() != chunk) {
+      consumer.accept(decoded);
     }
   }
 }

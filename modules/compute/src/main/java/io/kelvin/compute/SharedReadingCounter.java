@@ -1,31 +1,48 @@
 package io.kelvin.compute;
 
 import io.kelvin.compute.ReadingSample.Reading;
+import io.kelvin.compute.ReadingScanner.Projection;
 import io.kelvin.core.Bounds;
 import io.kelvin.core.VariableStats;
 import io.kelvin.protocol.proto.CompareTilesRequest;
 import io.kelvin.protocol.proto.TileComparison;
+import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Counts the valid readings that two tiles share, and compares their values. It reads only the
- * chunks of each tile that intersect the bounds of the other, once.
+ * Counts the valid readings that two tiles share, and compares their values. The chunks of the
+ * first tile within the bounds of the second are read in blocks, and each block is joined with the
+ * chunks of the second that intersect it. For an estimate, one sample of all blocks is joined
+ * instead.
  */
 final class SharedReadingCounter {
-  /** Bounds the columns that are read. */
-  private static final int MAX_VARIABLE_COUNT = 8;
+  /** Each takes about 80 bytes. */
+  private static final int MAX_BLOCK_READING_COUNT = 1 << 15;
 
-  private static final double MARGIN_DEGREES = TileOutline.TOLERANCE_DEGREES;
+  /** Bounds the columns that an estimate reads. */
+  private static final int MAX_ESTIMATE_VARIABLE_COUNT = 8;
 
   private final CompareTilesRequest request;
+  private final StoredTileReader firstReader;
+  private final StoredTileReader secondReader;
   private final TileOutline first;
   private final TileOutline second;
+  private final DecodedChunk buffer;
+  private final long prefetchBytes;
   private final List<String> variableNames;
   private final double toleranceDegrees;
-  private final ReadingSample sample;
+
+  /** Up to two different ones, of the readings that equal a partner. */
+  private final Set<Long> equalValueHashes = new HashSet<>();
+
+  private long partnerCount;
+  private long equalCount;
+  private long interiorEqualCount;
 
   /** The first reading of the first tile within the bounds of the second. */
   private @Nullable Reading anchor;
@@ -33,101 +50,158 @@ final class SharedReadingCounter {
   private boolean hasRepeatedAnchorInFirst;
   private boolean hasRepeatedAnchorInSecond;
 
-  SharedReadingCounter(CompareTilesRequest request, TileOutline first, TileOutline second) {
+  SharedReadingCounter(
+      CompareTilesRequest request,
+      StoredTileReader firstReader,
+      StoredTileReader secondReader,
+      DecodedChunk buffer,
+      long prefetchBytes) {
     this.request = request;
-    this.first = first;
-    this.second = second;
+    this.firstReader = firstReader;
+    this.secondReader = secondReader;
+    this.buffer = buffer;
+    this.prefetchBytes = prefetchBytes;
+    first = firstReader.getOutline();
+    second = secondReader.getOutline();
+    variableNames = listVariableNames(request, first, second);
+    toleranceDegrees = first.computeValidToleranceDegrees(second);
+  }
+
+  /** Returns false if the tiles have equal reading counts and different value ranges. */
+  static boolean mayBeCopies(CompareTilesRequest request, TileOutline first, TileOutline second) {
+    return first.countReadings() != second.countReadings()
+        || listVariableNames(request, first, second).stream()
+            .allMatch(name -> hasEqualRange(name, first, second));
+  }
+
+  private static List<String> listVariableNames(
+      CompareTilesRequest request, TileOutline first, TileOutline second) {
     // A scalar of the file is repeated at every reading, and says nothing about their validity.
     List<String> varyingNames =
         request.getVariableNamesList().stream()
             .filter(name -> first.getRange(name) > 0 || second.getRange(name) > 0)
             .toList();
-    variableNames =
-        (varyingNames.isEmpty() ? request.getVariableNamesList() : varyingNames)
-            .stream()
-                // A static field has equal values in any two tiles, so it must not displace the
-                // others.
-                .sorted(Comparator.comparing(this::hasEqualRange))
-                .limit(MAX_VARIABLE_COUNT)
-                .toList();
-    toleranceDegrees = first.computeValidToleranceDegrees(second);
-    sample = new ReadingSample(toleranceDegrees);
+    return (varyingNames.isEmpty() ? request.getVariableNamesList() : varyingNames)
+        .stream()
+            // A static field has equal values in any two tiles, so it must not displace the others.
+            .sorted(Comparator.comparing(name -> hasEqualRange(name, first, second)))
+            .limit(request.getAllowsEstimate() ? MAX_ESTIMATE_VARIABLE_COUNT : Integer.MAX_VALUE)
+            .toList();
   }
 
-  CompletableFuture<TileComparison> countReadings(
-      StoredTileReader firstReader, StoredTileReader secondReader) {
-    if (request.getScope() == CompareTilesRequest.Scope.COPIED_READINGS
-        && first.countReadings() == second.countReadings()
-        && !variableNames.stream().allMatch(this::hasEqualRange)) {
-      return CompletableFuture.completedFuture(createResult());
-    }
-    return scanIntersection(firstReader, first, second.bounds(), this::addReading)
-        .thenRun(sample::seal)
-        .thenCompose(
-            _ ->
-                sample.isEmpty()
-                    ? CompletableFuture.completedFuture(null)
-                    : scanIntersection(secondReader, second, first.bounds(), this::probeReading))
-        .thenApply(_ -> createResult());
-  }
-
-  private boolean hasEqualRange(String name) {
+  private static boolean hasEqualRange(String name, TileOutline first, TileOutline second) {
     VariableStats firstStats = first.getStats(name);
     VariableStats secondStats = second.getStats(name);
     return (float) firstStats.min() == (float) secondStats.min()
         && (float) firstStats.max() == (float) secondStats.max();
   }
 
-  private CompletableFuture<Void> scanIntersection(
-      StoredTileReader reader, TileOutline tile, Bounds bounds, ReadingScanner.Visitor visitor) {
-    List<Integer> columns = variableNames.stream().map(tile.index()::getColumnIndex).toList();
-    return new ReadingScanner(
-            reader,
-            tile.index(),
-            columns,
-            null,
+  /** Reads nothing unless {@code mayHavePartner} is true. */
+  CompletableFuture<TileComparison> countReadings(boolean mayHavePartner) {
+    if (!mayHavePartner) {
+      return CompletableFuture.completedFuture(createResult());
+    }
+    BitSet chunks = first.findChunks(box -> TileOutline.intersects(second.bounds(), box));
+    int maxReadingCount = request.getAllowsEstimate() ? Integer.MAX_VALUE : MAX_BLOCK_READING_COUNT;
+    return AsyncLoop.runInOrder(first.splitChunks(chunks, maxReadingCount), this::joinBlock)
+        .thenCompose(_ -> findAnchorInSecond())
+        .thenApply(_ -> createResult());
+  }
+
+  private CompletableFuture<Void> joinBlock(BitSet block) {
+    ReadingSample sample =
+        new ReadingSample(
+            toleranceDegrees,
+            request.getAllowsEstimate() ? ReadingSample.CAPACITY : MAX_BLOCK_READING_COUNT);
+    return scanIntersection(
+            firstReader,
+            block,
+            second,
             (lat, lon, timeMillis, isValid, valueHash) -> {
-              if (timeMillis >= bounds.minTimeMillis()
-                  && timeMillis <= bounds.maxTimeMillis()
-                  && intersectsBox(bounds, lon, lat, lon, lat)) {
-                visitor.visitReading(lat, lon, timeMillis, isValid, valueHash);
+              if (anchor == null) {
+                anchor = new Reading(lat, lon, timeMillis, valueHash);
+              }
+              hasRepeatedAnchorInFirst |= repeatsAnchor(lat, lon, timeMillis);
+              if (isValid) {
+                sample.addReading(lat, lon, timeMillis, valueHash);
               }
             })
-        .scanValues(chunk -> intersects(bounds, tile.index().getBounds(chunk)));
+        .thenRun(sample::seal)
+        .thenCompose(
+            _ ->
+                scanIntersection(
+                    secondReader,
+                    sample.isEmpty() ? new BitSet() : second.findIntersectingChunks(first, block),
+                    first,
+                    (lat, lon, timeMillis, isValid, valueHash) -> {
+                      hasRepeatedAnchorInSecond |= repeatsAnchor(lat, lon, timeMillis);
+                      if (isValid) {
+                        sample.probeReading(lat, lon, timeMillis, valueHash);
+                      }
+                    }))
+        .thenRun(() -> addCounts(sample));
   }
 
-  private static boolean intersects(Bounds bounds, Bounds other) {
-    return other.maxTimeMillis() >= bounds.minTimeMillis()
-        && other.minTimeMillis() <= bounds.maxTimeMillis()
-        && intersectsBox(bounds, other.west(), other.south(), other.east(), other.north());
-  }
-
-  private static boolean intersectsBox(
-      Bounds bounds, double west, double south, double east, double north) {
-    // The smallest multiple of 360 that moves east to or beyond the west edge of the bounds.
-    double shift = 360 * Math.ceil((bounds.west() - MARGIN_DEGREES - east) / 360);
-    return north >= bounds.south() - MARGIN_DEGREES
-        && south <= bounds.north() + MARGIN_DEGREES
-        && west + shift <= bounds.east() + MARGIN_DEGREES;
-  }
-
-  private void addReading(
-      double lat, double lon, double timeMillis, boolean isValid, long valueHash) {
-    if (anchor == null) {
-      anchor = new Reading(lat, lon, timeMillis, valueHash);
+  private void addCounts(ReadingSample sample) {
+    List<Reading> equalReadings = sample.streamEqualReadings().toList();
+    int interiorCount = 0;
+    for (Reading reading : equalReadings) {
+      interiorCount += DecodedChunk.hasInteriorValue(reading.valueHash()) ? 1 : 0;
+      if (equalValueHashes.size() < 2) {
+        equalValueHashes.add(reading.valueHash());
+      }
     }
-    hasRepeatedAnchorInFirst |= repeatsAnchor(lat, lon, timeMillis);
-    if (isValid) {
-      sample.addReading(lat, lon, timeMillis, valueHash);
-    }
+    partnerCount += sample.estimatePartnerCount();
+    equalCount += sample.extrapolateCount(equalReadings.size());
+    interiorEqualCount += sample.extrapolateCount(interiorCount);
   }
 
-  private void probeReading(
-      double lat, double lon, double timeMillis, boolean isValid, long valueHash) {
-    hasRepeatedAnchorInSecond |= repeatsAnchor(lat, lon, timeMillis);
-    if (isValid) {
-      sample.probeReading(lat, lon, timeMillis, valueHash);
+  /** The second tile can repeat the anchor in a chunk that intersects no chunk of the first. */
+  private CompletableFuture<Void> findAnchorInSecond() {
+    Reading position = anchor;
+    if (position == null
+        || partnerCount == 0
+        || !hasRepeatedAnchorInFirst
+        || hasRepeatedAnchorInSecond) {
+      return CompletableFuture.completedFuture(null);
     }
+    return scanIntersection(
+        secondReader,
+        second.findChunks(
+            box ->
+                TileOutline.intersectsPeriod(box, first.bounds(), 0)
+                    && containsPosition(box, position.lat(), position.lon())),
+        first,
+        (lat, lon, timeMillis, _, _) ->
+            hasRepeatedAnchorInSecond |= repeatsAnchor(lat, lon, timeMillis));
+  }
+
+  /** Visits the readings of {@code chunks} that are within the bounds of {@code other}. */
+  private CompletableFuture<Void> scanIntersection(
+      StoredTileReader reader, BitSet chunks, TileOutline other, DecodedChunk.Visitor visitor) {
+    Bounds bounds = other.bounds();
+    DecodedChunk.Visitor boundedVisitor =
+        (lat, lon, timeMillis, isValid, valueHash) -> {
+          if (timeMillis >= bounds.minTimeMillis()
+              && timeMillis <= bounds.maxTimeMillis()
+              && containsPosition(bounds, lat, lon)) {
+            visitor.visitReading(lat, lon, timeMillis, isValid, valueHash);
+          }
+        };
+    return ReadingScanner.scanChunks(
+        reader,
+        new Projection(
+            CoordinateFilter.ALL_COORDINATE_COUNT,
+            reader.getOutline().listVariables(variableNames, other),
+            /* hashesValues= */ true,
+            prefetchBytes),
+        chunks,
+        buffer,
+        chunk -> chunk.visitReadings(boundedVisitor));
+  }
+
+  private static boolean containsPosition(Bounds bounds, double lat, double lon) {
+    return TileOutline.intersectsBox(bounds, lon, lat, lon, lat, TileOutline.TOLERANCE_DEGREES);
   }
 
   private boolean repeatsAnchor(double lat, double lon, double timeMillis) {
@@ -142,15 +216,18 @@ final class SharedReadingCounter {
     result.getSecondBuilder().setBlobId(request.getSecond().getBlobId());
     int validCount =
         Math.min(first.countMostValues(variableNames), second.countMostValues(variableNames));
+    // A copy stays one with so few changed values that a sample would probably have none of them.
+    boolean areEqual = (partnerCount - equalCount) * ReadingSample.CAPACITY < partnerCount;
     result
         .getSharedReadingsBuilder()
-        .setIsMajority(2 * sample.estimatePartnerCount() > validCount)
-        .setReadingCount(sample.estimatePartnerCount())
-        .setEqualCount(sample.estimateEqualCount())
+        .setIsMajority(2 * partnerCount > validCount)
+        .setReadingCount(partnerCount)
+        .setEqualCount(equalCount)
+        .setInteriorEqualCount(interiorEqualCount)
         .setHasVaryingVariable(
             variableNames.stream()
                 .anyMatch(name -> first.getRange(name) > 0 || second.getRange(name) > 0))
-        .setHasEqualValues(sample.hasEqualValues())
+        .setHasEqualValues(areEqual && equalValueHashes.size() > 1)
         .setHasSeveralSteps(hasRepeatedAnchorInFirst && hasRepeatedAnchorInSecond);
     return result.build();
   }

@@ -1,6 +1,7 @@
 package io.kelvin.compute;
 
 import io.kelvin.compute.ReadingSample.Reading;
+import io.kelvin.core.Bounds;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -87,8 +88,7 @@ final class Simultaneity {
 
   /** {@code sample} is from {@code tile}, and {@code cellDegrees} from the tiles' footprints. */
   Simultaneity(List<Reading> sample, TileOutline tile, TileOutline other, double cellDegrees) {
-    if (Math.min(tile.getDurationMillis(), other.getDurationMillis()) == 0
-        && Math.max(tile.getDurationMillis(), other.getDurationMillis()) <= MAX_GRANULE_MILLIS) {
+    if (areAlwaysSimultaneous(tile, other)) {
       grids = List.of();
     } else if (isTrack(sample, tile)) {
       double stepDegrees = Math.max(estimateStepDegrees(tile), estimateStepDegrees(other));
@@ -99,6 +99,18 @@ final class Simultaneity {
               new BinGrid(sample, 360, CLOCK_TOLERANCE_MILLIS),
               new BinGrid(sample, cellDegrees, PASS_TOLERANCE_MILLIS));
     }
+  }
+
+  /** Returns whether readings in {@code chunkBounds} matter, however far from {@code other}. */
+  static boolean isNearInTime(Bounds chunkBounds, TileOutline tile, TileOutline other) {
+    return !areAlwaysSimultaneous(tile, other)
+        && TileOutline.intersectsPeriod(
+            chunkBounds, other.bounds(), 2 * CLOCK_TOLERANCE_MILLIS + 1);
+  }
+
+  private static boolean areAlwaysSimultaneous(TileOutline tile, TileOutline other) {
+    return Math.min(tile.getDurationMillis(), other.getDurationMillis()) == 0
+        && Math.max(tile.getDurationMillis(), other.getDurationMillis()) <= MAX_GRANULE_MILLIS;
   }
 
   private static boolean isTrack(List<Reading> sample, TileOutline tile) {

@@ -14,15 +14,18 @@ import io.kelvin.storage.RemoteBlob;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +38,7 @@ final class StoredTileReader {
   private static final int BYTES_PER_RANGE = 256;
 
   private static final long READ_TIMEOUT_MILLIS = 10_000;
-  private static final long BYTES_PER_INDEX_BYTE = 2;
+  private static final long BYTES_PER_INDEX_BYTE = 3;
 
   /** The records and locations of a compacted tile's column chunks are objects. */
   private static final long BYTES_PER_MEMBER_INDEX_BYTE = 20;
@@ -43,7 +46,7 @@ final class StoredTileReader {
   record ColumnChunk(int chunk, int column) {}
 
   private record Range(
-      ColumnChunk columnChunk,
+      int resultIndex,
       CompareTilesRequest.Tile file,
       int offset,
       int length,
@@ -57,26 +60,37 @@ final class StoredTileReader {
   private final BlobContext context;
   private final CompareTilesRequest.Tile tile;
   private final Set<String> failedAddresses;
-  private final long prefetchBytes;
-  private final @Nullable MemberIndex member;
-  private final Map<ColumnChunk, ByteBuffer> prefetchedBytes = new HashMap<>();
+  private final BooleanSupplier isCancelled;
+  private @Nullable MemberIndex member;
+  private @Nullable TileOutline outline;
   private boolean hasPrefetchFailed;
 
-  /** {@code failedAddresses} are tried last, so that a paused node does not time out each read. */
+  /**
+   * {@code failedAddresses} are tried last, so that a paused node does not time out each read. No
+   * request is sent once {@code isCancelled} returns true.
+   */
   StoredTileReader(
       BlobContext context,
       CompareTilesRequest.Tile tile,
       Set<String> failedAddresses,
-      long prefetchBytes) {
-    this.prefetchBytes = prefetchBytes;
+      BooleanSupplier isCancelled) {
     this.context = context;
     this.tile = tile;
     this.failedAddresses = failedAddresses;
-    member = tile.getSegmentsCount() == 0 ? null : new MemberIndex(tile.getMemberVersion());
+    this.isCancelled = isCancelled;
   }
 
-  BlobContext getContext() {
-    return context;
+  Executor getExecutor() {
+    return context.tileExecutor();
+  }
+
+  TileOutline getOutline() {
+    return Objects.requireNonNull(outline, "readOutline has not completed");
+  }
+
+  void dropOutline() {
+    outline = null;
+    member = null;
   }
 
   CompareTilesRequest.Tile getTile() {
@@ -92,92 +106,102 @@ final class StoredTileReader {
             .mapToInt(CompareTilesRequest.Tile::getIndexLength)
             .max()
             .orElse(0);
-    return member == null
+    return tile.getSegmentsCount() == 0
         ? BYTES_PER_INDEX_BYTE * tile.getIndexLength()
         : BYTES_PER_MEMBER_INDEX_BYTE * tile.getIndexLength()
             + segmentIndexLength
             + TileIndex.estimateHeapBytes(segmentIndexLength);
   }
 
-  /** Must be called once, before {@link #readColumn}. */
-  CompletableFuture<TileIndex> readIndex() {
-    if (member == null) {
+  /** Must be called once, before {@link #getOutline} and {@link #readColumns}. */
+  CompletableFuture<Void> readOutline() {
+    return readIndex().thenAccept(index -> outline = TileOutline.of(index));
+  }
+
+  private CompletableFuture<TileIndex> readIndex() {
+    if (tile.getSegmentsCount() == 0) {
       return readFileIndex(tile);
     }
-    CompletableFuture<?> completion = CompletableFuture.completedFuture(null);
-    for (CompareTilesRequest.Tile segment : tile.getSegmentsList()) {
-      completion =
-          completion.thenCompose(_ -> readFileIndex(segment).thenAccept(member::addSegment));
-    }
-    return completion.thenApply(_ -> member.createIndex());
+    MemberIndex memberIndex = new MemberIndex(tile.getMemberVersion());
+    member = memberIndex;
+    return AsyncLoop.runInOrder(
+            tile.getSegmentsList(),
+            segment -> readFileIndex(segment).thenAccept(memberIndex::addSegment))
+        .thenApply(_ -> memberIndex.createIndex());
   }
 
   /**
-   * Returns the bytes of {@code columnChunk}. Unless an earlier call has fetched them, it also
-   * fetches the first of {@code laterReads}, which the caller must then read in that order.
+   * Returns the bytes of as many of {@code reads} as fit in {@code maxBytes}, and of at least one.
    */
-  CompletableFuture<ByteBuffer> readColumn(
-      TileIndex index, ColumnChunk columnChunk, Stream<ColumnChunk> laterReads) {
-    CompletableFuture<?> prefetch =
-        prefetchedBytes.isEmpty() && !hasPrefetchFailed
-            ? prefetchColumns(index, Stream.concat(Stream.of(columnChunk), laterReads))
-            : CompletableFuture.completedFuture(null);
-    return prefetch.thenCompose(
-        _ -> {
-          ByteBuffer bytes = prefetchedBytes.remove(columnChunk);
-          if (bytes != null) {
-            return CompletableFuture.completedFuture(bytes);
-          }
-          Range range = locateColumn(index, columnChunk);
-          return readRange(range.file(), range.offset(), range.length(), range::copyVerifiedBytes);
-        });
+  CompletableFuture<List<ByteBuffer>> readColumns(Iterator<ColumnChunk> reads, long maxBytes) {
+    List<Range> ranges = new ArrayList<>();
+    for (long totalLength = 0; reads.hasNext(); ) {
+      Range range = locateColumn(reads.next(), ranges.size());
+      totalLength += range.length() + BYTES_PER_RANGE;
+      if (totalLength > maxBytes && !ranges.isEmpty()) {
+        break;
+      }
+      ranges.add(range);
+    }
+    ByteBuffer[] columns = new ByteBuffer[ranges.size()];
+    return prefetchColumns(ranges, columns)
+        .thenCompose(
+            _ ->
+                AsyncLoop.runInOrder(
+                    ranges.stream().filter(range -> columns[range.resultIndex()] == null).toList(),
+                    range -> readIntoColumns(List.of(range), columns)))
+        .thenApply(_ -> List.of(columns));
   }
 
   /** Never fails: a range that this does not fetch is read by itself, from any replica. */
-  private CompletableFuture<?> prefetchColumns(TileIndex index, Stream<ColumnChunk> reads) {
+  private CompletableFuture<?> prefetchColumns(List<Range> ranges, ByteBuffer[] columns) {
+    if (hasPrefetchFailed || ranges.size() == 1) {
+      return CompletableFuture.completedFuture(null);
+    }
     Map<Long, List<Range>> rangesByBlobId = new LinkedHashMap<>();
-    long totalLength = 0;
-    for (ColumnChunk columnChunk : reads.limit(prefetchBytes / BYTES_PER_RANGE).toList()) {
-      Range range = locateColumn(index, columnChunk);
-      totalLength += range.length() + BYTES_PER_RANGE;
-      if (totalLength > prefetchBytes) {
-        break;
-      }
+    for (Range range : ranges.stream().sorted(Comparator.comparingInt(Range::offset)).toList()) {
       rangesByBlobId.computeIfAbsent(range.file().getBlobId(), _ -> new ArrayList<>()).add(range);
     }
-    CompletableFuture<?> completion = CompletableFuture.completedFuture(null);
-    for (List<Range> ranges : rangesByBlobId.values()) {
-      completion = completion.thenCompose(_ -> prefetchRanges(ranges));
-    }
-    return completion
-        .whenComplete((_, failure) -> hasPrefetchFailed = failure != null)
-        .exceptionally(_ -> null);
+    return AsyncLoop.runInOrder(
+            List.copyOf(rangesByBlobId.values()),
+            fileRanges -> readIntoColumns(fileRanges, columns))
+        .handle((_, failure) -> hasPrefetchFailed = failure != null);
   }
 
-  private CompletableFuture<?> prefetchRanges(List<Range> ranges) {
-    ranges.sort(Comparator.comparingInt(Range::offset));
+  /** {@code ranges} are of one file, in the order of their offsets. Adjacent ones are merged. */
+  private CompletableFuture<?> readIntoColumns(List<Range> ranges, ByteBuffer[] columns) {
     ReadBlobsRequest.Builder request = ReadBlobsRequest.newBuilder();
-    ranges.forEach(range -> request.addOffsets(range.offset()).addLengths(range.length()));
+    long endOffset = -1;
+    for (Range range : ranges) {
+      if (range.offset() == endOffset) {
+        int last = request.getLengthsCount() - 1;
+        request.setLengths(last, request.getLengths(last) + range.length());
+      } else {
+        request.addOffsets(range.offset()).addLengths(range.length());
+      }
+      endOffset = (long) range.offset() + range.length();
+    }
     return readRanges(
         ranges.getFirst().file(),
         request.build(),
         bytes -> {
           int position = bytes.position();
           for (Range range : ranges) {
-            ByteBuffer copy = range.copyVerifiedBytes(bytes.slice(position, range.length()));
-            prefetchedBytes.put(range.columnChunk(), copy);
+            columns[range.resultIndex()] =
+                range.copyVerifiedBytes(bytes.slice(position, range.length()));
             position += range.length();
           }
           return ranges;
         });
   }
 
-  private Range locateColumn(TileIndex index, ColumnChunk columnChunk) {
+  private Range locateColumn(ColumnChunk columnChunk, int resultIndex) {
     int chunk = columnChunk.chunk();
     int column = columnChunk.column();
     if (member == null) {
+      TileIndex index = getOutline().index();
       return new Range(
-          columnChunk,
+          resultIndex,
           tile,
           index.getOffset(chunk, column),
           index.getLength(chunk, column),
@@ -185,7 +209,7 @@ final class StoredTileReader {
     }
     MemberIndex.Location location = member.getLocation(chunk, column);
     return new Range(
-        columnChunk,
+        resultIndex,
         tile.getSegments(location.segment()),
         location.offset(),
         location.length(),
@@ -193,21 +217,19 @@ final class StoredTileReader {
   }
 
   private CompletableFuture<TileIndex> readFileIndex(CompareTilesRequest.Tile file) {
-    return readRange(
+    return readRanges(
         file,
-        BlobHeader.OFFSET,
-        BlobHeader.LENGTH + file.getIndexLength(),
-        bytes -> TileIndex.parse(BlobHeader.getVerifiedContent(getKey(file).toMessage(), bytes)));
+        ReadBlobsRequest.newBuilder()
+            .addOffsets(BlobHeader.OFFSET)
+            .addLengths(BlobHeader.LENGTH + file.getIndexLength())
+            .build(),
+        bytes ->
+            TileIndex.parseValidated(
+                BlobHeader.getVerifiedContent(getKey(file).toMessage(), bytes)));
   }
 
   private static BlobKey getKey(CompareTilesRequest.Tile file) {
     return BlobKey.of(BlobMessages.createTileId(file.getBlobId()));
-  }
-
-  private <T> CompletableFuture<T> readRange(
-      CompareTilesRequest.Tile file, long offset, int length, Function<ByteBuffer, T> parser) {
-    return readRanges(
-        file, ReadBlobsRequest.newBuilder().addOffsets(offset).addLengths(length).build(), parser);
   }
 
   private <T> CompletableFuture<T> readRanges(
@@ -222,6 +244,9 @@ final class StoredTileReader {
       List<String> addresses,
       ReadBlobsRequest ranges,
       Function<ByteBuffer, T> parser) {
+    if (isCancelled.getAsBoolean()) {
+      return CompletableFuture.failedFuture(new CancellationException());
+    }
     if (addresses.isEmpty()) {
       return CompletableFuture.failedFuture(
           new KelvinException(

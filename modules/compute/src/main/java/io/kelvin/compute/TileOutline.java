@@ -4,14 +4,27 @@ import io.kelvin.core.Bounds;
 import io.kelvin.core.VariableStats;
 import io.kelvin.format.TileIndex;
 import io.kelvin.format.TileSummary;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
-/** What the index of a tile shows. */
-record TileOutline(TileIndex index, Bounds bounds, Map<String, VariableStats> variables) {
+/**
+ * What the index of a tile shows.
+ *
+ * @param missingCounts by column, the readings without a value
+ */
+record TileOutline(
+    TileIndex index,
+    Bounds bounds,
+    List<Bounds> chunkBounds,
+    Map<String, VariableStats> variables,
+    int readingCount,
+    List<Integer> missingCounts) {
   /** Exceeds the spacing of float32 values at 360. */
   static final double TOLERANCE_DEGREES = 5e-5;
 
@@ -27,16 +40,94 @@ record TileOutline(TileIndex index, Bounds bounds, Map<String, VariableStats> va
             .map(TileSummary.Section::bounds)
             .reduce(Bounds::union)
             .orElseThrow();
-    return new TileOutline(index, bounds, variables);
+    int chunkCount = index.getChunkCount();
+    return new TileOutline(
+        index,
+        bounds,
+        IntStream.range(0, chunkCount).mapToObj(index::getBounds).toList(),
+        variables,
+        IntStream.range(0, chunkCount).map(index::getReadingCount).sum(),
+        IntStream.range(0, index.getColumnCount())
+            .mapToObj(
+                column ->
+                    IntStream.range(0, chunkCount)
+                        .map(chunk -> index.getMissingCount(chunk, column))
+                        .sum())
+            .toList());
   }
 
+  /** Returns whether a reading within {@code first} can have a partner within {@code second}. */
+  static boolean intersects(Bounds first, Bounds second) {
+    return intersectsPeriod(first, second, 0)
+        && intersectsBox(
+            first, second.west(), second.south(), second.east(), second.north(), TOLERANCE_DEGREES);
+  }
+
+  static boolean intersectsPeriod(Bounds first, Bounds second, double marginMillis) {
+    return second.maxTimeMillis() >= first.minTimeMillis() - marginMillis
+        && second.minTimeMillis() <= first.maxTimeMillis() + marginMillis;
+  }
+
+  static boolean intersectsBox(
+      Bounds bounds, double west, double south, double east, double north, double marginDegrees) {
+    double margin = marginDegrees + PartnerSearch.ROUNDING_DEGREES;
+    if (north < bounds.south() - margin || south > bounds.north() + margin) {
+      return false;
+    }
+    // The smallest multiple of 360 that moves east to or beyond the west edge of the bounds.
+    double shift = 360 * Math.ceil((bounds.west() - margin - east) / 360);
+    return west + shift <= bounds.east() + margin;
+  }
+
+  BitSet findChunks(Predicate<Bounds> predicate) {
+    BitSet chunks = new BitSet();
+    for (int chunk = 0; chunk < chunkBounds.size(); chunk++) {
+      if (predicate.test(chunkBounds.get(chunk))) {
+        chunks.set(chunk);
+      }
+    }
+    return chunks;
+  }
+
+  /** Returns the chunks that intersect a chunk of {@code other}. */
+  BitSet findIntersectingChunks(TileOutline other) {
+    return findIntersectingChunks(other, other.findChunks(box -> intersects(bounds, box)));
+  }
+
+  /** Returns the chunks that intersect one of {@code otherChunks} of {@code other}. */
+  BitSet findIntersectingChunks(TileOutline other, BitSet otherChunks) {
+    return findChunks(box -> other.intersectsChunks(box, otherChunks));
+  }
+
+  boolean intersectsChunks(Bounds box, BitSet chunks) {
+    if (intersects(bounds, box)) {
+      for (int chunk = chunks.nextSetBit(0); chunk >= 0; chunk = chunks.nextSetBit(chunk + 1)) {
+        if (intersects(chunkBounds.get(chunk), box)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Cuts {@code chunks}, in their order, into blocks of at most {@code maxReadingCount}. */
+  List<BitSet> splitChunks(BitSet chunks, int maxReadingCount) {
+    List<BitSet> blocks = new ArrayList<>();
+    int blockReadingCount = 0;
+    for (int chunk : chunks.stream().toArray()) {
+      if (blocks.isEmpty() || blockReadingCount + index.getReadingCount(chunk) > maxReadingCount) {
+        blocks.add(new BitSet());
+        blockReadingCount = 0;
+      }
+      blocks.getLast().set(chunk);
+      blockReadingCount += index.getReadingCount(chunk);
+    }
+    return blocks;
+  }
+
+  /** A reading without valid coordinates has no value either. */
   boolean isComplete(String name) {
-    int column = index.getColumnIndex(name);
-    return IntStream.range(0, index.getChunkCount())
-        .allMatch(
-            chunk ->
-                index.getMissingCount(chunk, column)
-                    <= index.getMissingCount(chunk, TileIndex.TIME_COLUMN));
+    return countMissingValues(name) <= missingCounts.get(TileIndex.TIME_COLUMN);
   }
 
   /** Is positive if the variable has several values, and negative if it has none. */
@@ -58,19 +149,39 @@ record TileOutline(TileIndex index, Bounds bounds, Map<String, VariableStats> va
   }
 
   int countReadings() {
-    return IntStream.range(0, index.getChunkCount()).map(index::getReadingCount).sum();
+    return readingCount;
   }
 
-  /** Returns the greatest number of values that one of the variables {@code names} has. */
+  int countReadings(BitSet chunks) {
+    return chunks.stream().map(index::getReadingCount).sum();
+  }
+
+  /**
+   * Returns the greatest number of values that one of the variables {@code names} has, or without
+   * names the number of readings with valid coordinates.
+   */
   int countMostValues(List<String> names) {
-    return countReadings() - names.stream().mapToInt(this::countMissingValues).min().orElse(0);
+    return readingCount
+        - names.stream()
+            .mapToInt(this::countMissingValues)
+            .min()
+            .orElse(missingCounts.get(TileIndex.TIME_COLUMN));
   }
 
   private int countMissingValues(String name) {
-    int column = index.getColumnIndex(name);
-    return IntStream.range(0, index.getChunkCount())
-        .map(chunk -> index.getMissingCount(chunk, column))
-        .sum();
+    return missingCounts.get(index.getColumnIndex(name));
+  }
+
+  /** The ranges cover the values of {@code other} too. */
+  List<DecodedChunk.Variable> listVariables(List<String> names, TileOutline other) {
+    return names.stream()
+        .map(
+            name ->
+                new DecodedChunk.Variable(
+                    index.getColumnIndex(name),
+                    (float) Math.min(getStats(name).min(), other.getStats(name).min()),
+                    (float) Math.max(getStats(name).max(), other.getStats(name).max())))
+        .toList();
   }
 
   /** Returns the distance within which a valid reading is the partner of one in {@code other}. */

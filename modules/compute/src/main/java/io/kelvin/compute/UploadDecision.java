@@ -79,7 +79,9 @@ final class UploadDecision {
 
   private void compareTiles(TileAcknowledgement reply) {
     CompletableFuture<List<TileComparison>> results =
-        Failures.capture(() -> comparer.compareAll(reply.getRequiredComparisonsList()));
+        Failures.capture(
+            () ->
+                comparer.compareAll(reply.getRequiredComparisonsList(), getUpload().getTokenId()));
     comparisons = results;
     results.thenAcceptAsync(this::repeatCommit, context.loop()).exceptionally(this::abandonUpload);
   }

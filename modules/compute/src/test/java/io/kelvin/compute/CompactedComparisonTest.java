@@ -4,16 +4,13 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.kelvin.cluster.NodeRuntime;
-import io.kelvin.fakes.KnownBugs;
 import io.kelvin.format.SegmentDescription;
 import io.kelvin.format.SegmentInput;
 import io.kelvin.format.SegmentWriter;
 import io.kelvin.format.TileEncoder;
 import io.kelvin.format.TileFormat;
 import io.kelvin.format.TileIndex;
-import io.kelvin.protocol.BlobMessages;
 import io.kelvin.protocol.BlobMethods;
-import io.kelvin.protocol.BlobWriter;
 import io.kelvin.protocol.DriverMethods;
 import io.kelvin.protocol.proto.CompareTilesRequest;
 import io.kelvin.protocol.proto.CompareTilesRequest.Scope;
@@ -47,14 +44,11 @@ class CompactedComparisonTest {
 
   private RelayCluster cluster;
   private NodeRuntime storageNode;
-  private String storageAddress;
-  private long lastBlobId;
 
   @BeforeEach
   void startCluster(@TempDir Path directory) throws IOException {
     cluster = new RelayCluster(directory);
     storageNode = cluster.startStorageNode(Long.MAX_VALUE);
-    storageAddress = storageNode.getInfo().getAddress();
   }
 
   @AfterEach
@@ -112,9 +106,8 @@ class CompactedComparisonTest {
 
     compareTiles(Scope.POSITIONS, large, storeFile(createGrid(4, new Box(10, 10, 10.1, 10.1))));
     long requestCount = countReadRequests() - bothTilesRequestCount;
-    KnownBugs.expectFailure(
-        "K842",
-        requestCount > bothTilesRequestCount / 4,
+    assertTrue(
+        requestCount <= bothTilesRequestCount / 4,
         "a comparison with 16 readings takes %d requests, and one of two large tiles %d"
             .formatted(requestCount, bothTilesRequestCount));
   }
@@ -178,17 +171,6 @@ class CompactedComparisonTest {
   }
 
   private Tile storeFile(byte[] file) {
-    BlobWriter.write(
-            cluster.leader,
-            storageAddress,
-            BlobMessages.createTileId(++lastBlobId),
-            ByteBuffer.wrap(file),
-            TIMEOUT_MILLIS)
-        .join();
-    return Tile.newBuilder()
-        .setBlobId(lastBlobId)
-        .setIndexLength(TileIndex.getIndexLength(ByteBuffer.wrap(file)))
-        .addReplicaAddresses(storageAddress)
-        .build();
+    return cluster.storeFile(storageNode, file);
   }
 }

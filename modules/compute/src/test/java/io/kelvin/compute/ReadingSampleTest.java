@@ -29,17 +29,17 @@ class ReadingSampleTest {
           readings.stream()
               .filter(reading -> findPartners(reading, probes).findAny().isPresent())
               .toList();
-      boolean hasEqualValues =
-          matched.stream().map(Reading::valueHash).distinct().count() > 1
-              && matched.stream()
-                  .allMatch(
-                      reading ->
-                          findPartners(reading, probes)
-                              .anyMatch(probe -> probe.valueHash() == reading.valueHash()));
+      long equalCount =
+          matched.stream()
+              .filter(
+                  reading ->
+                      findPartners(reading, probes)
+                          .anyMatch(probe -> probe.valueHash() == reading.valueHash()))
+              .count();
       ReadingSample sample = probeSample(readings, probes);
       assertEquals(matched.size(), sample.estimatePartnerCount(), "trial " + trial);
-      assertEquals(hasEqualValues, sample.hasEqualValues(), "trial " + trial);
-      equalTrialCount += hasEqualValues ? 1 : 0;
+      assertEquals(equalCount, sample.streamEqualReadings().count(), "trial " + trial);
+      equalTrialCount += equalCount > 1 && equalCount == matched.size() ? 1 : 0;
     }
     assertEquals(300, equalTrialCount, 280, "both outcomes must occur");
   }

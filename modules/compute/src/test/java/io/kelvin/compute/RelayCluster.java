@@ -5,8 +5,12 @@ import io.kelvin.cluster.NodeConfig;
 import io.kelvin.cluster.NodeRuntime;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
+import io.kelvin.format.TileIndex;
+import io.kelvin.protocol.BlobMessages;
+import io.kelvin.protocol.BlobWriter;
 import io.kelvin.protocol.LeaderMethods;
 import io.kelvin.protocol.proto.CheckTicketResponse;
+import io.kelvin.protocol.proto.CompareTilesRequest.Tile;
 import io.kelvin.storage.StorageNode;
 import io.kelvin.transport.Envelope;
 import io.kelvin.transport.IoThreads;
@@ -19,6 +23,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -38,6 +43,7 @@ final class RelayCluster implements AutoCloseable {
   volatile long leaderEpochMillis = System.currentTimeMillis();
   volatile boolean isTokenRevoked;
   volatile int maxRunningUploadCount;
+  private long lastBlobId;
   private final Path directory;
   private final IoThreads threads = new IoThreads(1, 1 << 20);
   private final List<NodeRuntime> nodes = new ArrayList<>();
@@ -60,6 +66,19 @@ final class RelayCluster implements AutoCloseable {
   NodeRuntime startStorageNode(long maxStoredBytes) {
     nodes.add(StorageNode.start(createConfig("storage", maxStoredBytes)));
     return nodes.getLast();
+  }
+
+  /** Stores a tile or a segment on {@code storageNode}, under a new blob id. */
+  Tile storeFile(NodeRuntime storageNode, byte[] file) {
+    String address = storageNode.getInfo().getAddress();
+    BlobWriter.write(
+            leader, address, BlobMessages.createTileId(++lastBlobId), ByteBuffer.wrap(file), 60_000)
+        .join();
+    return Tile.newBuilder()
+        .setBlobId(lastBlobId)
+        .setIndexLength(TileIndex.getIndexLength(ByteBuffer.wrap(file)))
+        .addReplicaAddresses(address)
+        .build();
   }
 
   HttpResponse<byte[]> send(String method, String url, byte[] body) throws Exception {

@@ -29,8 +29,8 @@ public final class SampleMatcher implements ReadingHasher.PositionVisitor {
   public SampleMatcher(
       @Nullable PositionSample sample, TileIndex uploadIndex, TileIndex storedIndex) {
     this.uploadIndex = uploadIndex;
-    Optional<Bounds> uploadBox = computeBounds(uploadIndex);
-    Optional<Bounds> storedBox = computeBounds(storedIndex);
+    Optional<Bounds> uploadBox = sample == null ? Optional.empty() : computeBounds(uploadIndex);
+    Optional<Bounds> storedBox = sample == null ? Optional.empty() : computeBounds(storedIndex);
     this.sample =
         sample != null
                 && uploadBox.isPresent()
