@@ -63,7 +63,7 @@ def check_metrics_health_and_logs(deployment: Deployment) -> None:
         == before["kelvin_coordinator_calls_total", "commit_upload"]
     )
     assert after["kelvin_coordinator_calls_total", "heartbeat"] > 0
-    assert after["kelvin_feature_level",] == 6
+    assert after["kelvin_feature_level",] == 7
     for node in deployment.get_nodes("compute"):
         assert after["kelvin_node_memory_budget_bytes", node.id, "compute"] == 64 << 20
         health_url = deployment.get_node_status(node)["http_url"] + "/health"

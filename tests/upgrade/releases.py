@@ -13,7 +13,7 @@ SEGMENT_FEATURE_LEVELS = {"4f9e2dde": 4, "311653c5": 3}
 
 SEGMENT_COMMITS = tuple(SEGMENT_FEATURE_LEVELS)
 
-LATEST_FEATURE_LEVEL = 6
+LATEST_FEATURE_LEVEL = 7
 """Of this checkout."""
 
 _REPOSITORY = Path(__file__).resolve().parents[2]

@@ -7,13 +7,19 @@ import io.kelvin.core.TileFilter;
 import io.kelvin.protocol.proto.DeleteTiles;
 import io.kelvin.protocol.proto.DeletedTiles;
 import io.kelvin.protocol.proto.SetDatasetDeleted;
+import io.kelvin.protocol.proto.StartDeletion;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Deletes datasets, and their tiles in bounded batches. See journal/bulk-deletion.md. */
 final class BulkDeletion {
+  /** Bounds the work of one ContinueDeletion where few tiles are in its ranges. */
+  private static final int MAX_EXAMINED_TILE_COUNT = 16 * DeletionBatch.MAX_TILE_COUNT;
+
   private final TileTable tiles;
   private final VersionHistory history;
 
@@ -42,10 +48,107 @@ final class BulkDeletion {
             .toList();
     return new DeletionBatch(
         selected.stream().map(Tile::getVersion).toList(),
+        listVersionBounds(candidates, selected, /* isConsecutive= */ tileIds == null),
         summarizeTiles(selected.stream().filter(Tile::isLive)),
         candidates.size() < DeletionBatch.MAX_TILE_COUNT
             ? null
             : candidates.getLast().getVersion());
+  }
+
+  /**
+   * Returns the bounds of ranges of versions whose live tiles are those of {@code selected}.
+   *
+   * @param isConsecutive whether the dataset has no tile between two adjacent {@code candidates}
+   */
+  private static List<Long> listVersionBounds(
+      List<Tile> candidates, List<Tile> selected, boolean isConsecutive) {
+    Set<Long> selectedVersions =
+        selected.stream().map(Tile::getVersion).collect(Collectors.toSet());
+    IdRanges ranges = new IdRanges();
+    boolean extendsRange = false;
+    for (Tile tile : candidates) {
+      if (tile.isLive()) {
+        boolean isSelected = selectedVersions.contains(tile.getVersion());
+        if (isSelected) {
+          ranges.addRange(
+              extendsRange ? ranges.getEnd() : tile.getVersion(), tile.getVersion() + 1);
+        }
+        extendsRange = isSelected && isConsecutive;
+      }
+    }
+    return ranges.getBounds();
+  }
+
+  void startDeletion(StartDeletion command, long timeMillis) {
+    List<Long> bounds = command.getVersionBoundsList();
+    if (bounds.isEmpty()
+        || bounds.size() % 2 != 0
+        || bounds.getLast() > history.getVersion() + 1
+        || IntStream.range(1, bounds.size())
+            .anyMatch(index -> bounds.get(index) < bounds.get(index - 1))
+        || command.getRequestId().isEmpty()) {
+      throw Rejections.create(
+          ErrorCode.INVALID_INPUT,
+          "StartDeletion needs a request_id, and ascending ranges of assigned versions");
+    }
+    DatasetSummary summary = getUndeletedDataset(command.getDataset()).summary();
+    checkNoPendingDeletion(summary, history.getVersion());
+    IdRanges versions = new IdRanges();
+    versions.addBounds(bounds);
+    summary.setPendingDeletion(
+        new PendingDeletion(
+            versions,
+            history.incrementVersion(timeMillis),
+            Hashes.hashRequestId(command.getRequestId()),
+            Math.max(0, bounds.getFirst() - 1)));
+  }
+
+  void continueDeletion(String datasetName, long timeMillis) {
+    Dataset dataset = tiles.getDatasets().get(datasetName);
+    PendingDeletion deletion = dataset == null ? null : dataset.summary().getPendingDeletion();
+    if (dataset == null || deletion == null) {
+      return;
+    }
+    List<Tile> examined =
+        streamTiles(dataset, deletion.afterVersion())
+            .takeWhile(tile -> tile.getVersion() < deletion.versions().getEnd())
+            .limit(MAX_EXAMINED_TILE_COUNT)
+            .toList();
+    List<Tile> live =
+        examined.stream()
+            .filter(tile -> tile.isLive() && deletion.versions().contains(tile.getVersion()))
+            .limit(DeletionBatch.MAX_TILE_COUNT)
+            .toList();
+    if (!live.isEmpty()) {
+      endTiles(live, history.incrementVersion(timeMillis), deletion.requestHash());
+    }
+    boolean isFull = live.size() == DeletionBatch.MAX_TILE_COUNT;
+    dataset
+        .summary()
+        .setPendingDeletion(
+            isFull || examined.size() == MAX_EXAMINED_TILE_COUNT
+                ? deletion.withAfterVersion((isFull ? live : examined).getLast().getVersion())
+                : null);
+  }
+
+  /** Fails with UNAVAILABLE while the snapshot {@code version} has tiles that it must not have. */
+  static void checkNoPendingDeletion(DatasetSummary summary, long version) {
+    PendingDeletion deletion = summary.getPendingDeletion();
+    if (deletion != null && deletion.endVersion() <= version) {
+      throw Rejections.create(
+          ErrorCode.UNAVAILABLE,
+          "the deletion of tiles of dataset %s at version %d is still being applied; retry",
+          Json.describe(summary.getName()),
+          deletion.endVersion());
+    }
+  }
+
+  List<String> listDatasetsWithPendingDeletion() {
+    return tiles.getDatasets().values().stream()
+        .map(Dataset::summary)
+        .filter(summary -> summary.getPendingDeletion() != null)
+        .map(DatasetSummary::getName)
+        .toList();
   }
 
   DeletedTiles deleteTiles(DeleteTiles command, long timeMillis) {
@@ -106,8 +209,8 @@ final class BulkDeletion {
   }
 
   private void endTiles(List<Tile> liveTiles, long endVersion, long requestHash) {
+    tiles.markEnded(liveTiles, endVersion, history.getOldestVersion(), requestHash);
     for (Tile tile : liveTiles) {
-      tiles.markEnded(tile, endVersion, history.getOldestVersion(), requestHash);
       tile.getSummary().getGroups().removeMember(tile.getDetails().tileId());
     }
   }

@@ -120,6 +120,9 @@ public interface Catalog {
   DeletionBatch selectDeletionBatch(
       String dataset, TileFilter filter, long afterVersion, long baseVersion);
 
+  /** Returns the datasets that need a ContinueDeletion command. */
+  List<String> listDatasetsWithPendingDeletion();
+
   /** Returns the layouts that are saved with {@code dataset}, the oldest first. */
   List<LayoutRecord> getLayouts(String dataset);
 
@@ -164,6 +167,9 @@ public interface Catalog {
    * segments. There are none once the tile has been purged.
    */
   List<TileRecord> listFilesOf(TileRecord tile);
+
+  /** Like {@link #listFilesOf} for retained tiles of one dataset, in one pass over its segments. */
+  List<List<TileRecord>> listFilesOfEach(List<TileRecord> tiles);
 
   /** Returns whether a restore has lost {@code version}, because it is later than the backup. */
   boolean isLostInRestore(long version);

@@ -160,6 +160,11 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
       case DELETE_TILES ->
           result.setDeletedTiles(
               tables.bulkDeletion.deleteTiles(command.getDeleteTiles(), retentionTime));
+      case START_DELETION ->
+          tables.bulkDeletion.startDeletion(command.getStartDeletion(), retentionTime);
+      case CONTINUE_DELETION ->
+          tables.bulkDeletion.continueDeletion(
+              command.getContinueDeletion().getDataset(), retentionTime);
       case SET_DATASET_DELETED ->
           tables.bulkDeletion.setDatasetDeleted(command.getSetDatasetDeleted(), retentionTime);
       case CLASSIFY_TILES -> tiles.classifyTiles(command.getClassifyTiles());
@@ -391,6 +396,11 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
   }
 
   @Override
+  public List<String> listDatasetsWithPendingDeletion() {
+    return tables.bulkDeletion.listDatasetsWithPendingDeletion();
+  }
+
+  @Override
   public List<LayoutRecord> getLayouts(String dataset) {
     return tables.layouts.getLayouts(dataset);
   }
@@ -464,6 +474,14 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
   public List<TileRecord> listFilesOf(TileRecord tile) {
     Tile found = tables.tiles.findByBlobId(tile.getBlobId());
     return found == null ? List.of() : tables.tiles.listFiles(found);
+  }
+
+  @Override
+  public List<List<TileRecord>> listFilesOfEach(List<TileRecord> tiles) {
+    return tables.tiles.listFiles(
+        tiles.stream()
+            .map(tile -> Objects.requireNonNull(tables.tiles.findByBlobId(tile.getBlobId())))
+            .toList());
   }
 
   @Override
@@ -774,6 +792,7 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
           Json.describe(command.getDataset()),
           dataset.summary().getDeletedVersion());
     }
+    BulkDeletion.checkNoPendingDeletion(dataset.summary(), version);
     QuerySpec.Builder spec =
         QuerySpec.newBuilder()
             .setQueryId(command.getQueryId())

@@ -5,6 +5,7 @@ import io.kelvin.core.Grid;
 import io.kelvin.protocol.proto.FileLayout;
 import io.kelvin.protocol.proto.StoredFileLayout;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -17,6 +18,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The segments of one dataset, its retired files, and their totals. */
@@ -103,16 +105,41 @@ final class DatasetFiles {
 
   /** Returns the segments in which the member counts, including the retired ones. */
   List<Segment> findSegmentsOf(long memberVersion) {
-    return batchesByMemberRange
-        .getOrDefault(memberVersion >> MEMBER_RANGE_LOG2, Collections.emptyNavigableMap())
-        .values()
-        .stream()
-        .filter(
-            batch ->
-                batch.minMemberVersion <= memberVersion && memberVersion <= batch.maxMemberVersion)
-        .flatMap(batch -> batch.segments.streamSegments())
-        .filter(segment -> segment.countsMember(memberVersion))
-        .toList();
+    List<Segment> found = new ArrayList<>();
+    visitSegmentsOf(new long[] {memberVersion}, (segment, _) -> found.add(segment));
+    return found;
+  }
+
+  /**
+   * Passes each segment in which some of the ascending {@code memberVersions} count to {@code
+   * visitor}, with those versions. The visitor may replace the segment.
+   */
+  void visitSegmentsOf(long[] memberVersions, BiConsumer<Segment, List<Long>> visitor) {
+    long minVersion = memberVersions[0];
+    long maxVersion = memberVersions[memberVersions.length - 1];
+    NavigableMap<Long, Batch> batches = new TreeMap<>();
+    Arrays.stream(memberVersions)
+        .map(version -> version >> MEMBER_RANGE_LOG2)
+        .distinct()
+        .forEach(
+            range ->
+                batches.putAll(
+                    batchesByMemberRange.getOrDefault(range, Collections.emptyNavigableMap())));
+    List<Map.Entry<Segment, List<Long>>> matches =
+        batches.values().stream()
+            .filter(
+                batch ->
+                    batch.minMemberVersion <= maxVersion && minVersion <= batch.maxMemberVersion)
+            .flatMap(batch -> batch.segments.streamSegments())
+            .<Map.Entry<Segment, List<Long>>>mapMulti(
+                (segment, consumer) -> {
+                  List<Long> versions = segment.selectCountedMembers(memberVersions);
+                  if (!versions.isEmpty()) {
+                    consumer.accept(Map.entry(segment, versions));
+                  }
+                })
+            .toList();
+    matches.forEach(match -> visitor.accept(match.getKey(), match.getValue()));
   }
 
   /**

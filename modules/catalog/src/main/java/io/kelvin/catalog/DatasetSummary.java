@@ -78,6 +78,7 @@ final class DatasetSummary {
   private final LegacyClassTable legacySourceSchemaIds = new LegacyClassTable();
 
   private final DuplicateGroups groups = new DuplicateGroups();
+  private @Nullable PendingDeletion pendingDeletion;
 
   DatasetSummary(String name) {
     totals = DatasetRecord.newBuilder().setName(name);
@@ -86,6 +87,9 @@ final class DatasetSummary {
   DatasetSummary(StoredDataset stored) {
     totals = stored.getTotals().toBuilder();
     cumulativeReadingCount = stored.getCumulativeReadingCount();
+    if (stored.hasPendingDeletion()) {
+      pendingDeletion = PendingDeletion.load(stored.getPendingDeletion());
+    }
     for (StoredVariable storedVariable : stored.getVariablesList()) {
       Variable variable =
           new Variable(
@@ -126,6 +130,14 @@ final class DatasetSummary {
   /** The {@code version} 0 undoes the deletion. */
   void setDeletedVersion(long version) {
     totals.setDeletedVersion(version);
+  }
+
+  @Nullable PendingDeletion getPendingDeletion() {
+    return pendingDeletion;
+  }
+
+  void setPendingDeletion(@Nullable PendingDeletion deletion) {
+    pendingDeletion = deletion;
   }
 
   boolean isDeletedAt(long version) {
@@ -563,6 +575,9 @@ final class DatasetSummary {
             .addAllGroupMembers(groups.save())
             .addAllLegacyClasses(legacyClasses.save())
             .setCumulativeReadingCount(cumulativeReadingCount);
+    if (pendingDeletion != null) {
+      stored.setPendingDeletion(pendingDeletion.save());
+    }
     for (Variable variable : variables.values()) {
       variable.history.save(
           stored

@@ -153,10 +153,19 @@ final class Segment implements SectionedFile, CatalogSnapshot.Frame {
     return Arrays.stream(endVersions).allMatch(end -> end == LIVE) ? ALL_LIVE : endVersions;
   }
 
-  /** Returns whether some snapshot can see the tile in this segment. */
-  boolean countsMember(long memberVersion) {
-    int index = findMember(memberVersion);
-    return index >= 0 && getEndVersion(index) != PURGED;
+  /** Returns those of the ascending {@code versions} that some snapshot can see in this segment. */
+  List<Long> selectCountedMembers(long[] versions) {
+    List<Long> selected = List.of();
+    for (int index = countMembersUpTo(versions[0] - 1);
+        index < memberVersions.length && memberVersions[index] <= versions[versions.length - 1];
+        index++) {
+      if (getEndVersion(index) != PURGED
+          && Arrays.binarySearch(versions, memberVersions[index]) >= 0) {
+        selected = selected.isEmpty() ? new ArrayList<>() : selected;
+        selected.add(memberVersions[index]);
+      }
+    }
+    return selected;
   }
 
   SegmentContent toContent() {

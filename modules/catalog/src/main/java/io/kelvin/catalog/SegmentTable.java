@@ -9,8 +9,10 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -114,10 +116,25 @@ final class SegmentTable {
     replaceSegment(segment, segment.withReplicaSetId(replicaSets.intern(nodeNumbers)));
   }
 
-  void setEndVersion(Tile member, long endVersion) {
-    for (Segment segment : member.getFiles().findSegmentsOf(member.getVersion())) {
-      setEndVersions(segment, Map.of(member.getVersion(), endVersion));
+  /** Like {@link DatasetFiles#visitSegmentsOf}, for {@code members} of one dataset. */
+  void visitSegmentsOf(List<Tile> members, BiConsumer<Segment, List<Long>> visitor) {
+    if (!members.isEmpty()) {
+      long[] versions = members.stream().mapToLong(Tile::getVersion).sorted().toArray();
+      members.getFirst().getFiles().visitSegmentsOf(versions, visitor);
     }
+  }
+
+  /** Gives the segments the end versions of {@code members}, which are of one dataset. */
+  void copyEndVersions(List<Tile> members) {
+    Map<Long, Long> endVersions =
+        members.stream()
+            .collect(Collectors.toMap(Tile::getVersion, Tile::getEndVersion, Math::min));
+    visitSegmentsOf(
+        members,
+        (segment, versions) ->
+            setEndVersions(
+                segment,
+                versions.stream().collect(Collectors.toMap(version -> version, endVersions::get))));
   }
 
   /**

@@ -18,7 +18,7 @@ import java.util.zip.CRC32C;
  */
 final class SnapshotFrames {
   /** The format version at each feature level, from the first. */
-  private static final List<Integer> VERSIONS_BY_LEVEL = List.of(4, 5, 6, 7, 7, 9);
+  private static final List<Integer> VERSIONS_BY_LEVEL = List.of(4, 5, 6, 7, 7, 9, 9);
 
   /** No release has written it; see {@link FeatureLevels#RESERVED}. */
   private static final int RESERVED_VERSION = 8;

@@ -97,8 +97,8 @@ final class TileCommands {
     long oldestVersion = history.getOldestVersion();
     Tile tile = tiles.add(commit, bounds, version, oldestVersion, nodeNumbers, latest);
     TileRecord.Builder record = tiles.toRecord(tile).toBuilder();
+    tiles.markEnded(endedTiles, version, oldestVersion, 0);
     for (Tile ended : endedTiles) {
-      tiles.markEnded(ended, version, oldestVersion, 0);
       String tileId = ended.getDetails().tileId();
       if (!tileId.equals(commit.getTileId())) {
         record.addSupersededTileIds(tileId);
@@ -155,7 +155,7 @@ final class TileCommands {
           delete.getDataset(), delete.getTileId(), latest.getVersion(), delete.getBaseVersion());
     }
     tiles.markEnded(
-        latest,
+        List.of(latest),
         history.incrementVersion(timeMillis),
         history.getOldestVersion(),
         Hashes.hashRequestId(delete.getRequestId()));

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -233,20 +234,28 @@ final class TileTable {
     return numbered;
   }
 
-  /** Ends a live tile: snapshots from {@code endVersion} on do not see it. */
-  void markEnded(Tile tile, long endVersion, long oldestVersion, long requestHash) {
-    positionIndex.removeTile(tile);
-    sampleIndex.removeTile(tile);
-    updateCounts(tile, -1);
-    tile.getBlock().setEndVersion(tile.row(), endVersion, requestHash);
-    updateCounts(tile, 1);
-    tile.owner()
-        .dataset()
-        .summary()
-        .removeTile(tile.getDetails(), tile.getVersion(), endVersion, oldestVersion);
-    endedTiles.add(new EndedTile(endVersion, tile.getBlobId()));
+  /**
+   * Ends live tiles of one dataset: snapshots from {@code endVersion} on do not see them. A tile of
+   * the pending deletion ends at the earlier version of that deletion, whichever command ends it.
+   */
+  void markEnded(List<Tile> liveTiles, long endVersion, long oldestVersion, long requestHash) {
+    for (Tile tile : liveTiles) {
+      PendingDeletion deletion = tile.getSummary().getPendingDeletion();
+      positionIndex.removeTile(tile);
+      sampleIndex.removeTile(tile);
+      updateCounts(tile, -1);
+      if (deletion != null && deletion.versions().contains(tile.getVersion())) {
+        tile.getBlock().setEndVersion(tile.row(), deletion.endVersion(), deletion.requestHash());
+      } else {
+        tile.getBlock().setEndVersion(tile.row(), endVersion, requestHash);
+      }
+      updateCounts(tile, 1);
+      // The summary's histories only grow at their ends, so they keep the tile until endVersion.
+      tile.getSummary().removeTile(tile.getDetails(), tile.getVersion(), endVersion, oldestVersion);
+      endedTiles.add(new EndedTile(tile.getEndVersion(), tile.getBlobId()));
+    }
     // A tile that has moved back to its own file can still count in retired segments.
-    segments.setEndVersion(tile, endVersion);
+    segments.copyEndVersions(liveTiles);
   }
 
   void retireFile(Tile tile, long layoutVersion) {
@@ -288,12 +297,29 @@ final class TileTable {
 
   /** Returns the files in which the present layout has the readings of {@code tile}. */
   List<TileRecord> listFiles(Tile tile) {
-    return tile.isCompacted()
-        ? tile.getFiles().findSegmentsOf(tile.getVersion()).stream()
-            .filter(segment -> segment.getRetiredVersion() == 0)
-            .map(segments::toFileRecord)
-            .toList()
-        : List.of(toRecord(tile));
+    return listFiles(List.of(tile)).getFirst();
+  }
+
+  /** Returns the files of each of one dataset's {@code tiles}, and visits each segment once. */
+  List<List<TileRecord>> listFiles(List<Tile> tiles) {
+    Map<Long, List<TileRecord>> filesByVersion = new HashMap<>();
+    segments.visitSegmentsOf(
+        tiles.stream().filter(Tile::isCompacted).toList(),
+        (segment, versions) -> {
+          if (segment.getRetiredVersion() == 0) {
+            TileRecord file = segments.toFileRecord(segment);
+            for (long version : versions) {
+              filesByVersion.computeIfAbsent(version, _ -> new ArrayList<>()).add(file);
+            }
+          }
+        });
+    return tiles.stream()
+        .map(
+            tile ->
+                tile.isCompacted()
+                    ? filesByVersion.getOrDefault(tile.getVersion(), List.of())
+                    : List.of(toRecord(tile)))
+        .toList();
   }
 
   /** Returns whether one of those files has no replica. */

@@ -10,14 +10,18 @@ import io.kelvin.protocol.proto.AddTile;
 import io.kelvin.protocol.proto.CancelQuery;
 import io.kelvin.protocol.proto.Command;
 import io.kelvin.protocol.proto.CommitTile;
+import io.kelvin.protocol.proto.ContinueDeletion;
 import io.kelvin.protocol.proto.DeleteTiles;
 import io.kelvin.protocol.proto.QuerySpec;
 import io.kelvin.protocol.proto.SetDatasetDeleted;
+import io.kelvin.protocol.proto.StartDeletion;
 import io.kelvin.protocol.proto.TileRecord;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -45,6 +49,79 @@ class BulkDeletionTest {
     assertEquals(List.of(), catalog.expire(1000));
     catalog.timeMillis += 1000;
     assertEquals(tileCount, catalog.expire(1000).size());
+  }
+
+  @Test
+  void pendingDeletionEndsEveryTileAtOneVersion() throws IOException {
+    int tileCount = 2 * DeletionBatch.MAX_TILE_COUNT + 5;
+    List<TileRecord> tiles =
+        IntStream.range(0, tileCount)
+            .mapToObj(index -> catalog.replaceTile((index % 100 == 1 ? "kept" : "t") + index, "h"))
+            .toList();
+    List<Long> keptIds =
+        tiles.stream()
+            .filter(tile -> tile.getTileId().startsWith("kept"))
+            .map(TileRecord::getBlobId)
+            .toList();
+    startDeletion(Map.of("id_pattern", "t*"));
+    long endVersion = catalog.state.getVersion();
+    continueDeletion();
+    TileRecord replacement = catalog.replaceTile("t2000", "other");
+    catalog.reloadState();
+    catalog.assertRejected(
+        ErrorCode.UNAVAILABLE, () -> catalog.acceptQuery(catalog.createAccept()));
+    catalog.assertRejected(ErrorCode.UNAVAILABLE, () -> startDeletion(Map.of("id_pattern", "*")));
+    catalog.acceptQuery(catalog.createAccept().setSnapshotVersion(endVersion - 1));
+
+    continueDeletion();
+    assertEquals(List.of(), catalog.state.listDatasetsWithPendingDeletion());
+    assertEquals(tileCount, catalog.listBlobIds(endVersion - 1).size());
+    for (long version = endVersion; version <= catalog.state.getVersion(); version++) {
+      catalog.acceptQuery(catalog.createAccept().setSnapshotVersion(version));
+      Set<Long> expectedIds = new HashSet<>(keptIds);
+      if (version >= replacement.getVersion()) {
+        expectedIds.add(replacement.getBlobId());
+      }
+      assertEquals(expectedIds, Set.copyOf(catalog.listBlobIds(version)));
+    }
+  }
+
+  @Test
+  void pendingDeletionOfDistantTilesKeepsThoseBetweenThem() {
+    IntStream.range(0, 20_000).forEach(index -> catalog.replaceTile("t" + index, "h"));
+    TileRecord compacted = catalog.state.findLiveTile(DATASET, "t19999").orElseThrow();
+    catalog.swapFiles(
+        catalog
+            .createSwap(List.of(compacted.getBlobId()))
+            .addOutputs(
+                catalog.createOutput(Map.of(compacted.getVersion(), compacted.getReadingCount()))));
+    startDeletion(Map.of("tile_ids", List.of("t1", "t19999")));
+    long endVersion = catalog.state.getVersion();
+    continueDeletion();
+    assertEquals(List.of(DATASET), catalog.state.listDatasetsWithPendingDeletion());
+    continueDeletion();
+    assertEquals(List.of(), catalog.state.listDatasetsWithPendingDeletion());
+    assertEquals(19_998, catalog.state.findDataset(DATASET).orElseThrow().getTileCount());
+    assertEquals(endVersion, catalog.state.listFilesOf(compacted).getFirst().getEndVersion());
+  }
+
+  private void startDeletion(Map<String, Object> filter) {
+    StartDeletion.Builder command =
+        StartDeletion.newBuilder().setDataset(DATASET).setRequestId("r");
+    for (Long after = 0L; after != null; ) {
+      DeletionBatch batch =
+          catalog.state.selectDeletionBatch(
+              DATASET, TileFilter.parse(filter), after, catalog.state.getVersion());
+      command.addAllVersionBounds(batch.versionBounds());
+      after = batch.nextAfterVersion();
+    }
+    catalog.apply(Command.newBuilder().setStartDeletion(command));
+  }
+
+  private void continueDeletion() {
+    catalog.apply(
+        Command.newBuilder()
+            .setContinueDeletion(ContinueDeletion.newBuilder().setDataset(DATASET)));
   }
 
   @Test

@@ -72,7 +72,7 @@ class FeatureLevelTest {
 
   private static void assertNamesLevels(RuntimeException failure) {
     assertTrue(
-        failure.getMessage().contains("feature level 7, and this build supports levels 1 to 6"),
+        failure.getMessage().contains("feature level 8, and this build supports levels 1 to 7"),
         failure.getMessage());
   }
 

@@ -13,6 +13,7 @@ import io.kelvin.protocol.proto.ClassifyTiles;
 import io.kelvin.protocol.proto.Command;
 import io.kelvin.protocol.proto.Command.KindCase;
 import io.kelvin.protocol.proto.CommitTile;
+import io.kelvin.protocol.proto.ContinueDeletion;
 import io.kelvin.protocol.proto.DeleteTile;
 import io.kelvin.protocol.proto.DeleteTiles;
 import io.kelvin.protocol.proto.DropNode;
@@ -50,6 +51,7 @@ import io.kelvin.protocol.proto.SetUnverifiedReplicas;
 import io.kelvin.protocol.proto.SetUserLimits;
 import io.kelvin.protocol.proto.SliceResult;
 import io.kelvin.protocol.proto.StageSlices;
+import io.kelvin.protocol.proto.StartDeletion;
 import io.kelvin.protocol.proto.SwapFiles;
 import io.kelvin.protocol.proto.TileRecord;
 import io.kelvin.protocol.proto.UserLimits;
@@ -136,6 +138,14 @@ final class RandomCommands {
                   .setDataset(dataset)
                   .setRequestId(name)
                   .addAllVersions(drawSubset(tiles).stream().map(TileRecord::getVersion).toList()));
+      case START_DELETION ->
+          command.setStartDeletion(
+              StartDeletion.newBuilder()
+                  .setDataset(dataset)
+                  .setRequestId(name)
+                  .addAllVersionBounds(List.of(tile.getVersion(), state.getVersion() + 1)));
+      case CONTINUE_DELETION ->
+          command.setContinueDeletion(ContinueDeletion.newBuilder().setDataset(dataset));
       case SET_DATASET_DELETED ->
           command.setSetDatasetDeleted(
               SetDatasetDeleted.newBuilder()

@@ -56,8 +56,7 @@ public final class AdminClient {
   }
 
   /**
-   * Deletes tiles in bounded commits, and returns the totals. Tiles that are ingested meanwhile
-   * stay.
+   * Deletes tiles, and returns the totals. Tiles that are ingested meanwhile stay.
    *
    * @param filter the conditions on the tiles, as in the HTTP API
    * @param isDryRun whether to only report what would be deleted

@@ -11,7 +11,6 @@ import io.kelvin.catalog.DeletionBatch;
 import io.kelvin.cluster.NodeConfig;
 import io.kelvin.coordinator.http.HttpApi;
 import io.kelvin.core.Json;
-import io.kelvin.fakes.KnownBugs;
 import io.kelvin.protocol.CoordinatorMemory;
 import io.kelvin.protocol.CoordinatorMemory.Share;
 import io.kelvin.protocol.DriverMethods;
@@ -24,6 +23,8 @@ import io.kelvin.protocol.proto.Command;
 import io.kelvin.protocol.proto.ReadChunkResponse;
 import io.kelvin.protocol.proto.RecoverSliceRequest;
 import io.kelvin.protocol.proto.SliceResult;
+import io.kelvin.protocol.proto.StartDeletion;
+import io.kelvin.protocol.proto.TileRecord;
 import io.kelvin.transport.Method;
 import io.kelvin.transport.Payload;
 import io.kelvin.transport.PayloadSource;
@@ -389,24 +390,50 @@ class HttpApiTest {
   void noSnapshotHasAPartOfABulkDeletion() throws IOException {
     replaceClusterWithLatestLevel();
     cluster.ingestTiles(DeletionBatch.MAX_TILE_COUNT);
+    List<TileRecord> tiles = cluster.getLiveTiles();
     long baseVersion = cluster.catalog.getVersion();
+    List<Object> reportedIds = new ArrayList<>();
     for (Object after = 0L; after != null; ) {
-      String body =
-          Json.write(
-              Map.of(
-                  "filter",
-                  Map.of("id_pattern", "*"),
-                  "base_version",
-                  baseVersion,
-                  "after",
-                  after));
-      after = getJson(200, "POST", "/v1/datasets/swath/deletions", body).get("next_after");
+      Map<String, Object> step =
+          getJson(200, "POST", "/v1/datasets/swath/deletions", createDeletion(baseVersion, after));
+      assertEquals(List.of(), cluster.getLiveTiles());
+      reportedIds.addAll(Json.getList(step, "tile_ids"));
+      after = step.get("next_after");
     }
-    assertEquals(List.of(), cluster.getLiveTiles());
-    KnownBugs.expectFailure(
-        "K716",
-        cluster.catalog.getVersion() > baseVersion + 1,
-        "each batch of a deletion takes a version");
+    assertEquals(tiles.stream().map(TileRecord::getTileId).toList(), reportedIds);
+    assertEndedAt(baseVersion + 1, tiles);
+  }
+
+  @Test
+  void newLeaderFinishesABulkDeletionWithoutItsClient() throws IOException {
+    replaceClusterWithLatestLevel();
+    cluster.ingestTiles(DeletionBatch.MAX_TILE_COUNT);
+    List<TileRecord> tiles = cluster.getLiveTiles();
+    long baseVersion = cluster.catalog.getVersion();
+    StartDeletion.Builder deletion =
+        StartDeletion.newBuilder()
+            .setDataset("swath")
+            .setRequestId("r")
+            .addAllVersionBounds(List.of(1L, baseVersion + 1));
+    cluster.await(
+        cluster.getLeader().term().submit(Command.newBuilder().setStartDeletion(deletion)));
+    cluster.electLeader(2);
+    cluster.loop.runFor(1_000);
+    assertEquals(List.of(), cluster.catalog.listDatasetsWithPendingDeletion());
+    assertEndedAt(baseVersion + 1, tiles);
+  }
+
+  private static String createDeletion(long baseVersion, Object after) {
+    return Json.write(
+        Map.of("filter", Map.of("id_pattern", "*"), "base_version", baseVersion, "after", after));
+  }
+
+  private void assertEndedAt(long endVersion, List<TileRecord> tiles) {
+    for (TileRecord tile : tiles) {
+      assertEquals(
+          endVersion,
+          cluster.catalog.findTileByBlobId(tile.getBlobId()).orElseThrow().getEndVersion());
+    }
   }
 
   @Test

@@ -69,7 +69,10 @@ public final class FeatureLevels {
   /** Query records have the running time of their acceptance. */
   public static final int ACCEPT_RUNNING_TIME = 6;
 
-  public static final int LATEST = 6;
+  /** A deletion ends any number of tiles at one version. */
+  public static final int ATOMIC_DELETIONS = 7;
+
+  public static final int LATEST = 7;
 
   /** The levels of this build. */
   public static final FeatureRange SUPPORTED = createRange(INITIAL, LATEST);

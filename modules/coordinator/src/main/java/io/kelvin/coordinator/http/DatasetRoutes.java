@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Describing datasets, listing and deleting their tiles, and starting uploads. */
 final class DatasetRoutes {
@@ -84,7 +85,7 @@ final class DatasetRoutes {
                 getDataset(call).getName(), call.request().getLongParameter("after", 0), limit + 1);
     return Json.createObject(
         "tiles",
-        tiles.stream().limit(limit).map(tile -> describeTile(call, tile)).toList(),
+        describeTiles(call, tiles.stream().limit(limit).toList()),
         "next_after",
         tiles.size() > limit ? tiles.get(limit - 1).getVersion() : null);
   }
@@ -100,7 +101,7 @@ final class DatasetRoutes {
                 () ->
                     new KelvinException(
                         ErrorCode.NOT_FOUND, "no live tile has the id " + Json.describe(tileId)));
-    Map<String, Object> json = new LinkedHashMap<>(describeTile(call, tile));
+    Map<String, Object> json = new LinkedHashMap<>(describeTiles(call, List.of(tile)).getFirst());
     json.put("content_hash", tile.getContentHash());
     return json;
   }
@@ -248,8 +249,15 @@ final class DatasetRoutes {
         sources);
   }
 
-  static Map<String, Object> describeTile(ApiCall call, TileRecord tile) {
-    TileRecord file = call.leader().replication().getReplicaSets().findLeastReplicatedFile(tile);
+  static List<Map<String, Object>> describeTiles(ApiCall call, List<TileRecord> tiles) {
+    List<TileRecord> files =
+        call.leader().replication().getReplicaSets().findLeastReplicatedFiles(tiles);
+    return IntStream.range(0, tiles.size())
+        .mapToObj(index -> describeTile(call, tiles.get(index), files.get(index)))
+        .toList();
+  }
+
+  private static Map<String, Object> describeTile(ApiCall call, TileRecord tile, TileRecord file) {
     return Json.createObject(
         "tile_id", tile.getTileId(),
         "version", tile.getVersion(),

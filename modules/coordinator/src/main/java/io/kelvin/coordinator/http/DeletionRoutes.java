@@ -7,6 +7,7 @@ import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
 import io.kelvin.core.TileFilter;
+import io.kelvin.protocol.FeatureLevels;
 import io.kelvin.protocol.proto.Command;
 import io.kelvin.protocol.proto.CommandResult;
 import io.kelvin.protocol.proto.DatasetRecord;
@@ -18,7 +19,10 @@ import io.kelvin.protocol.proto.UserRole;
 import io.kelvin.transport.http.HttpResponse;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,8 +32,9 @@ final class DeletionRoutes {
   private static final int MIN_FEATURE_LEVEL = 4;
   private static final List<String> KEYS = List.of("filter", "base_version", "after", "dry_run");
 
+  /** The {@code id} is the same in every step of one deletion. */
   private record Deletion(
-      TileFilter filter, long baseVersion, long afterVersion, boolean isDryRun) {}
+      String id, TileFilter filter, long baseVersion, long afterVersion, boolean isDryRun) {}
 
   private DeletionRoutes() {}
 
@@ -87,13 +92,49 @@ final class DeletionRoutes {
     Catalog catalog = call.leader().term().getCatalog();
     String dataset = Names.checkDatasetName(call.request().getPathParameter("name"));
     Deletion deletion = parseDeletion(body, catalog.getVersion());
-    DeletionBatch batch =
-        catalog.selectDeletionBatch(
-            dataset, deletion.filter(), deletion.afterVersion(), deletion.baseVersion());
+    LongFunction<DeletionBatch> selectBatch =
+        afterVersion ->
+            catalog.selectDeletionBatch(
+                dataset, deletion.filter(), afterVersion, deletion.baseVersion());
+    if (deletion.isDryRun() || catalog.getFeatureLevel() < FeatureLevels.ATOMIC_DELETIONS) {
+      return runStep(
+          call,
+          dataset,
+          deletion,
+          selectBatch.apply(deletion.afterVersion()),
+          call::getIdempotencyKey);
+    }
+    String idempotencyKey = call.getIdempotencyKey();
+    return call.leader()
+        .deletions()
+        .deleteBatches(dataset, deletion.id(), deletion.afterVersion(), selectBatch)
+        .thenCompose(
+            _ -> {
+              DeletionBatch batch = selectBatch.apply(deletion.afterVersion());
+              boolean isOnlyStep = deletion.afterVersion() == 0 && batch.nextAfterVersion() == null;
+              return runStep(
+                  call,
+                  dataset,
+                  deletion,
+                  batch,
+                  () -> isOnlyStep ? idempotencyKey : deletion.id());
+            });
+  }
+
+  /**
+   * Deletes the tiles of {@code batch} that are still live, and reports those of the request id.
+   */
+  private static CompletableFuture<HttpResponse> runStep(
+      ApiCall call,
+      String dataset,
+      Deletion deletion,
+      DeletionBatch batch,
+      Supplier<String> requestId) {
+    Catalog catalog = call.leader().term().getCatalog();
     CompletableFuture<DeletedTiles> outcome =
         deletion.isDryRun()
             ? CompletableFuture.completedFuture(batch.liveTiles())
-            : deleteTiles(call, dataset, batch, deletion.baseVersion());
+            : deleteTiles(call, dataset, batch, deletion.baseVersion(), requestId);
     return outcome.thenApply(
         deleted ->
             HttpResponse.json(
@@ -110,7 +151,11 @@ final class DeletionRoutes {
   }
 
   private static CompletableFuture<DeletedTiles> deleteTiles(
-      ApiCall call, String dataset, DeletionBatch batch, long baseVersion) {
+      ApiCall call,
+      String dataset,
+      DeletionBatch batch,
+      long baseVersion,
+      Supplier<String> requestId) {
     if (batch.versions().isEmpty()) {
       // An earlier deletion of these tiles may have failed for want of that record.
       return call.leader().recordVersion(List.of()).thenApply(_ -> batch.liveTiles());
@@ -119,7 +164,7 @@ final class DeletionRoutes {
         DeleteTiles.newBuilder()
             .setDataset(dataset)
             .addAllVersions(batch.versions())
-            .setRequestId(call.getIdempotencyKey());
+            .setRequestId(requestId.get());
     return submitCommand(call, Command.newBuilder().setDeleteTiles(command))
         .thenCompose(result -> call.leader().recordVersion(List.of()).thenApply(_ -> result))
         .thenApply(
@@ -166,8 +211,14 @@ final class DeletionRoutes {
           "expected 0 <= after <= base_version <= %d, the catalog's version; got after %d and base_version %d"
               .formatted(catalogVersion, afterVersion, baseVersion));
     }
+    Map<String, Object> filter = Json.getObject(request, "filter");
+    int filterHash = Json.write(new TreeMap<>(filter)).hashCode();
     return new Deletion(
-        TileFilter.parse(Json.getObject(request, "filter")), baseVersion, afterVersion, isDryRun);
+        "deletion " + baseVersion + " " + filterHash,
+        TileFilter.parse(filter),
+        baseVersion,
+        afterVersion,
+        isDryRun);
   }
 
   private static KelvinException createError(String message) {

@@ -64,19 +64,18 @@ final class FingerprintRoutes {
     String dataset = getDatasetName(call);
     Catalog catalog = call.leader().term().getCatalog();
     catalog.checkWritable(dataset);
-    List<Map<String, Object>> tiles =
+    List<TileRecord> tiles =
         parseEntries(body, "tile_ids").stream()
             .flatMap(id -> catalog.findLiveTile(dataset, Json.asString(id, "tile_ids")).stream())
             .filter(tile -> tile.getFingerprint() != 0)
-            .map(tile -> describeTile(call, tile))
             .toList();
-    return HttpResponse.json(200, Json.createObject("tiles", tiles));
-  }
-
-  private static Map<String, Object> describeTile(ApiCall call, TileRecord tile) {
-    Map<String, Object> json = DatasetRoutes.describeTile(call, tile);
-    json.put("fingerprint", HexFormat.of().toHexDigits(tile.getFingerprint()));
-    return json;
+    List<Map<String, Object>> descriptions = DatasetRoutes.describeTiles(call, tiles);
+    for (int index = 0; index < tiles.size(); index++) {
+      descriptions
+          .get(index)
+          .put("fingerprint", HexFormat.of().toHexDigits(tiles.get(index).getFingerprint()));
+    }
+    return HttpResponse.json(200, Json.createObject("tiles", descriptions));
   }
 
   private static List<Object> parseEntries(byte[] body, String key) {

@@ -49,6 +49,7 @@ public record LeaderServices(
     Replication replication,
     QueryService queries,
     Compaction compaction,
+    AtomicDeletions deletions,
     Calibrator calibrator) {
 
   private static final long CALIBRATION_INTERVAL_MILLIS = 250;
@@ -89,6 +90,7 @@ public record LeaderServices(
         replication,
         queries,
         new Compaction(term, membership, admission, replication, rollbackCheck),
+        new AtomicDeletions(term),
         calibrator);
   }
 

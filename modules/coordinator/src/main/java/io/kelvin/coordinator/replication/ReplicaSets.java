@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and changes the catalog's replicas of tiles, in terms of the nodes' states. */
@@ -82,9 +83,21 @@ public final class ReplicaSets {
   public TileRecord findLeastReplicatedFile(TileRecord tile) {
     return !tile.getIsCompacted()
         ? tile
-        : term.getCatalog().listFilesOf(tile).stream()
-            .min(Comparator.comparingInt(file -> getReplicas(file, Permission.READ).size()))
-            .orElse(tile);
+        : selectLeastReplicatedFile(tile, term.getCatalog().listFilesOf(tile));
+  }
+
+  /** Like {@link #findLeastReplicatedFile} for retained {@code tiles} of one dataset. */
+  public List<TileRecord> findLeastReplicatedFiles(List<TileRecord> tiles) {
+    List<List<TileRecord>> files = term.getCatalog().listFilesOfEach(tiles);
+    return IntStream.range(0, tiles.size())
+        .mapToObj(index -> selectLeastReplicatedFile(tiles.get(index), files.get(index)))
+        .toList();
+  }
+
+  private TileRecord selectLeastReplicatedFile(TileRecord tile, List<TileRecord> files) {
+    return files.stream()
+        .min(Comparator.comparingInt(file -> getReplicas(file, Permission.READ).size()))
+        .orElse(tile);
   }
 
   /** Returns the storage nodes that pass {@code filter} now. */

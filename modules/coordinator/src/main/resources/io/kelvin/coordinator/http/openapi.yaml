@@ -222,7 +222,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/datasets/{name}/deletions:
     post:
-      summary: Delete the tiles that meet every condition of a filter, among the next 1,024
+      summary: Delete the tiles that meet every condition of a filter, and report those among the next 1,024
       x-role: admin
       parameters: [$ref: "#/components/parameters/Name"]
       requestBody:
