@@ -267,6 +267,7 @@ public final class CfTilePlan implements TilePlan {
             PositionLimits.wrapLongitudes(lon, space),
             timeRule.evaluate(shape, timeInputs),
             variables);
+    PositionLimits.checkLongitudes(space.geolocation().lon(), lon, tile);
     return datum.map(stated -> stated.shiftPositions(tile)).orElse(tile);
   }
 

@@ -1,9 +1,13 @@
 package io.kelvin.ingest.cf;
 
+import io.kelvin.core.KelvinException;
 import io.kelvin.format.PackedColumn;
 import io.kelvin.format.PackedType;
 import io.kelvin.format.Packing;
+import io.kelvin.format.TileData;
+import io.kelvin.ingest.source.Failures;
 import io.kelvin.ingest.source.LatitudeAxis;
+import io.kelvin.ingest.source.SourceVariable;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
@@ -84,6 +88,45 @@ final class PositionLimits {
     }
     indices.stream().forEach(index -> values[index] -= 360 * Math.floor(values[index] / 360));
     return replaceValues(lon, values);
+  }
+
+  /**
+   * Throws if {@link #wrapLongitudes} has left a longitude of {@code tile} beyond the limits that
+   * can be either a position or a fill code. One beside an invalid latitude is no position anyway.
+   *
+   * @param storedLon the longitudes before they were wrapped
+   */
+  static void checkLongitudes(SourceVariable variable, PackedColumn storedLon, TileData tile) {
+    if (!tile.lon().hasValueOutside(-180, 360, MAX_LONGITUDE)) {
+      return;
+    }
+    double[] lats = tile.lat().decodeValues();
+    double[] lons = tile.lon().decodeValues();
+    for (int layer = 0; layer < tile.shape().layerCount(); layer++) {
+      for (int row = 0; row < tile.shape().rowCount(); row++) {
+        for (int column = 0; column < tile.shape().columnCount(); column++) {
+          int index = tile.lon().strides().getElementIndex(layer, row, column);
+          if (needsWrapping(lons[index])
+              && !StaleRanges.isAtTypeLimit(storedLon, index)
+              && Math.abs(lats[tile.lat().strides().getElementIndex(layer, row, column)]) <= 90) {
+            throw createAmbiguityError(variable, storedLon.packing(), lons[index]);
+          }
+        }
+      }
+    }
+  }
+
+  private static KelvinException createAmbiguityError(
+      SourceVariable variable, Packing packing, double lon) {
+    return Failures.createInvalid(
+        ("the value %s of %s is beyond -180 to 360 and far from the other longitudes, so it can be"
+                + " a position or a fill code; give %s to keep such readings, or %s to remove them")
+            .formatted(
+                (float) lon,
+                variable,
+                StaleRanges.formatRangeFlag(
+                    variable, packing.withUnpackedRange(-MAX_LONGITUDE, MAX_LONGITUDE)),
+                StaleRanges.formatRangeFlag(variable, packing.withUnpackedRange(-180.0, 360.0))));
   }
 
   private static void addIfContinued(double[] values, int neighbor, int index, BitSet indices) {

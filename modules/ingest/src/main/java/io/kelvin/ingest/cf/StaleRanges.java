@@ -226,9 +226,12 @@ final class StaleRanges {
                 values.getMax(),
                 reason,
                 ShellWords.join(List.of("--valid-range", variable + "=none")),
-                ShellWords.join(
-                    List.of(
-                        "--valid-range", variable + "=" + formatPackedRange(column.packing())))));
+                formatRangeFlag(variable, column.packing())));
+  }
+
+  /** Returns the flag that gives {@code variable} the valid ranges of {@code packing}. */
+  static String formatRangeFlag(SourceVariable variable, Packing packing) {
+    return ShellWords.join(List.of("--valid-range", variable + "=" + formatPackedRange(packing)));
   }
 
   private static String formatPackedRange(Packing packing) {

@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -35,6 +36,9 @@ public final class TripolarFold {
   private static final int MAX_BUCKET_SIZE = 16;
 
   private static final int MIN_COLUMN_COUNT = 6;
+
+  /** How many columns at each corner are searched for the remainder of a fold. */
+  private static final int CORNER_COLUMN_COUNT = 8;
 
   /** Exceeds the rounding of a longitude to float32. */
   private static final double TOLERANCE_DEGREES = 5e-5;
@@ -79,7 +83,7 @@ public final class TripolarFold {
       return tile;
     }
     BitSet elements = new BitSet();
-    List<TripolarFold> edges = listEdges(tile);
+    List<TripolarFold> edges = listEdges(tile, MIN_COLUMN_COUNT);
     for (int index = 0; mayHaveHalo && index < edges.size(); index += 2) {
       TripolarFold last = edges.get(index);
       int haloWidth = last.findHalo(edges.get(index + 1), elements, warnings);
@@ -89,7 +93,9 @@ public final class TripolarFold {
             new Shape(
                 view.shape().layerCount(), view.shape().rowCount() - haloWidth, last.columnCount);
         edges =
-            listEdges(new TileData(inner, view.lat(), view.lon(), view.time(), view.variables()));
+            listEdges(
+                new TileData(inner, view.lat(), view.lon(), view.time(), view.variables()),
+                MIN_COLUMN_COUNT);
         break;
       }
     }
@@ -98,6 +104,15 @@ public final class TripolarFold {
         .flatMap(TripolarFold::streamMirrors)
         .max(Comparator.comparingInt(Mirror::matchCount))
         .ifPresent(mirror -> mirror.edge.findRepetitions(mirror, elements, warnings));
+    // Trajectories can start at one point too, but their cells are not simultaneous.
+    if (!edges.isEmpty()
+        && tile.time().strides().row() == 0
+        && tile.time().strides().column() == 0) {
+      for (TripolarFold edge : listEdges(edges.getFirst().tile, 1)) {
+        edge.findCornerRepetitions(/* isLastColumn= */ false, elements);
+        edge.findCornerRepetitions(/* isLastColumn= */ true, elements);
+      }
+    }
     if (elements.isEmpty()) {
       return tile;
     }
@@ -117,9 +132,9 @@ public final class TripolarFold {
   }
 
   /** Returns the last and the first edge along each axis. */
-  private static List<TripolarFold> listEdges(TileData tile) {
+  private static List<TripolarFold> listEdges(TileData tile, int minColumnCount) {
     return Stream.of(tile, RepeatedMeridians.transposeTile(tile))
-        .filter(view -> view.shape().columnCount() >= MIN_COLUMN_COUNT)
+        .filter(view -> view.shape().columnCount() >= minColumnCount)
         .flatMap(view -> Stream.of(new TripolarFold(view, false), new TripolarFold(view, true)))
         .toList();
   }
@@ -226,6 +241,38 @@ public final class TripolarFold {
     reportDifferences("fold", differingNames, warnings);
   }
 
+  /**
+   * Adds the repeated cells of a grid that was cut at a pole of its fold, where too few remain for
+   * {@link #findMirror}. They must be a mirror image about one point, and the only cells near the
+   * corner that coincide, which those with coarse or constant positions are not.
+   */
+  private void findCornerRepetitions(boolean isLastColumn, BitSet elements) {
+    int width = Math.min(columnCount, CORNER_COLUMN_COUNT);
+    IntUnaryOperator getColumn = offset -> isLastColumn ? columnCount - 1 - offset : offset;
+    Set<List<Integer>> centers = new HashSet<>();
+    int pairCount = 0;
+    for (int first = 0; first < lats.length * width; first++) {
+      for (int second = 0; second < first; second++) {
+        int firstColumn = getColumn.applyAsInt(first % width);
+        int secondColumn = getColumn.applyAsInt(second % width);
+        if (haveSamePosition(first / width, firstColumn, this, second / width, secondColumn)
+            && !elements.get(getElementIndex(0, first / width, firstColumn))
+            && !elements.get(getElementIndex(0, second / width, secondColumn))) {
+          centers.add(List.of(first / width + second / width, first % width + second % width));
+          pairCount++;
+        }
+      }
+    }
+    if (centers.size() == 1) {
+      int span = centers.iterator().next().getFirst();
+      int offsetSum = centers.iterator().next().getLast();
+      if (span < lats.length && pairCount == (span + 1) * (offsetSum + 1) / 2) {
+        int pivot = getColumn.applyAsInt(0) + getColumn.applyAsInt(offsetSum);
+        findRepetitions(new Mirror(this, span, Set.of(pivot), pairCount), elements, _ -> {});
+      }
+    }
+  }
+
   private static void reportDifferences(
       String part, Set<String> differingNames, Consumer<String> warnings) {
     if (!differingNames.isEmpty()) {
@@ -281,10 +328,14 @@ public final class TripolarFold {
       }
     }
     for (int layer = 0; layer < tile.shape().layerCount(); layer++) {
-      int start = tile.lon().strides().getElementIndex(layer, getRow(depth), 0);
+      int start = getElementIndex(layer, depth, 0);
       columns.stream()
           .forEach(column -> elements.set(start + column * tile.lon().strides().column()));
     }
+  }
+
+  private int getElementIndex(int layer, int depth, int column) {
+    return tile.lon().strides().getElementIndex(layer, getRow(depth), column);
   }
 
   private int getRow(int depth) {

@@ -13,12 +13,15 @@ import static io.kelvin.ingest.Readings.getVariableNames;
 import static java.lang.Double.NaN;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import io.kelvin.core.KelvinException;
 import io.kelvin.format.PackedType;
 import io.kelvin.format.TileData;
 import io.kelvin.ingest.Readings;
 import java.util.Arrays;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
 /** No limit of a range or of a position removes a valid reading, and codes stay missing. */
@@ -69,11 +72,46 @@ class ValidReadingsTest {
 
   @Test
   void leavesIsolatedLongitudeCodesInvalid() {
-    assertLongitudes(createTrack(10, 11, -327.68, 13, -999), 10, 11, -327.68, 13, -999);
+    assertLongitudes(createTrack(10, 11, 13, -999), 10, 11, 13, -999);
+    assertLongitudes(
+        MemoryFile.createWithStartTime()
+            .add("/lat", "n=5", 1, 2, -327.68, 4, 5)
+            .add("/lon", "n=5", 10, 11, -327.68, 13, -999),
+        10,
+        11,
+        -327.68,
+        13,
+        -999);
     assertLongitudes(
         createTrack(10, 11, 327.67, 13).set("valid_range", FLOAT64, -180, 180), 10, 11, NaN, 13);
     assertLongitudes(
         createTrack(10, 11, -300, 13).set("valid_range", FLOAT64, -300, 60), 10, 11, 60, 13);
+  }
+
+  @Test
+  void refusesLoneLongitudeBeyondTheLimitsWithAFlagForEachInterpretation() {
+    MemoryFile packed =
+        MemoryFile.createWithStartTime()
+            .add("/lat", "n=5")
+            .add("/lon", "n=5", INT32, 1000, 1100, -20_000, 1300, 1400)
+            .set("scale_factor", FLOAT64, 0.01);
+    for (MemoryFile file : List.of(createTrack(10, 11, -200, 13, 14), packed)) {
+      String message = assertThrows(KelvinException.class, file::read).getMessage();
+      List<String> flags =
+          Pattern.compile("--valid-range (\\S+)")
+              .matcher(message)
+              .results()
+              .map(match -> match.group(1))
+              .toList();
+      assertArrayEquals(
+          new double[] {10, 11, 160, 13, 14},
+          decode(file.read("--valid-range", flags.getFirst()), "lon"),
+          1e-9);
+      assertArrayEquals(
+          new double[] {10, 11, NaN, 13, 14},
+          decode(file.read("--valid-range", flags.getLast()), "lon"),
+          1e-9);
+    }
   }
 
   @Test

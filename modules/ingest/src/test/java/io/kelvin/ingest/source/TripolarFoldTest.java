@@ -4,7 +4,6 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.kelvin.core.FootprintColumns;
-import io.kelvin.fakes.KnownBugs;
 import io.kelvin.format.PackedColumn;
 import io.kelvin.format.PackedType;
 import io.kelvin.format.Packing;
@@ -16,6 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class TripolarFoldTest {
@@ -91,7 +91,7 @@ class TripolarFoldTest {
   }
 
   /** As {@link #createOriginals}, for a range of the 72 columns of a grid. */
-  private static int[] createCutOriginals(int span, int firstColumn, int columnCount) {
+  private static int[] createCutOriginals(int span, int pivot, int firstColumn, int columnCount) {
     int[] originals = new int[ROW_COUNT * columnCount];
     for (int cell = 0; cell < originals.length; cell++) {
       int row = cell / columnCount;
@@ -100,7 +100,7 @@ class TripolarFoldTest {
       originals[cell] =
           Math.min(
               row * CUT_PERIOD + column,
-              mirrorRow * CUT_PERIOD + Math.floorMod(-column, CUT_PERIOD));
+              mirrorRow * CUT_PERIOD + Math.floorMod(pivot - column, CUT_PERIOD));
     }
     return originals;
   }
@@ -120,7 +120,7 @@ class TripolarFoldTest {
   void keepsEachCellOnceInRolledOrCutColumns() {
     for (int span = 0; span < 4; span++) {
       for (int[] range : new int[][] {{20, 72}, {31, 72}, {19, 45}, {31, 36}, {65, 50}}) {
-        int[] originals = createCutOriginals(span, range[0], range[1]);
+        int[] originals = createCutOriginals(span, 0, range[0], range[1]);
         assertArrayEquals(
             Arrays.stream(originals).distinct().sorted().toArray(),
             listKept(createCutTile(originals), originals),
@@ -131,13 +131,39 @@ class TripolarFoldTest {
   }
 
   @Test
-  void keepsEachCellOnceInCutWithOneMirroredCell() {
-    int[] originals = createCutOriginals(1, 36, 30);
-    KnownBugs.expectFailure(
-        "K887",
-        listKept(createCutTile(originals), originals).length
-            > Arrays.stream(originals).distinct().count(),
-        "the only mirrored cell of a cut grid is kept twice");
+  void keepsEachCellOnceInEveryCut() {
+    List<String> failures = new ArrayList<>();
+    for (int span = 0; span < 4; span++) {
+      for (int pivot = -1; pivot <= 0; pivot++) {
+        for (int firstColumn = 0; firstColumn < CUT_PERIOD; firstColumn++) {
+          for (int columnCount = 2; columnCount <= CUT_PERIOD; columnCount++) {
+            int[] originals = createCutOriginals(span, pivot, firstColumn, columnCount);
+            if (!Arrays.equals(
+                Arrays.stream(originals).distinct().sorted().toArray(),
+                listKept(createCutTile(originals), originals))) {
+              failures.add(List.of(span, pivot, firstColumn, columnCount).toString());
+            }
+          }
+        }
+      }
+    }
+    assertEquals(List.of(), failures, "span, pivot, first column, column count");
+    assertEquals(List.of(), warnings);
+  }
+
+  @Test
+  void keepsCoincidentCornerCellsOfOtherArrangements() {
+    int[] originals = createCutOriginals(1, 0, 36, 30);
+    TileData grid = createCutTile(originals);
+    PackedColumn times =
+        PackedColumn.ofTime(LongStream.range(0, 30).toArray(), new Strides(0, 0, 0, 1));
+    TileData trajectories =
+        new TileData(grid.shape(), grid.lat(), grid.lon(), times, grid.variables());
+    assertEquals(originals.length, listKept(trajectories, originals).length);
+
+    // Positions that are coarser than the cells coincide in other pairs too.
+    originals[originals.length - 28] = originals[originals.length - 27];
+    assertEquals(originals.length, listKept(createCutTile(originals), originals).length);
   }
 
   @Test
