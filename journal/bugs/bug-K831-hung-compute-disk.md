@@ -7,5 +7,5 @@
   compaction tasks. 2 s later, `/health` is 503, on which clients of every release move an overdue upload to another node.
 - **Rejected.** The storage nodes' fsync in the probe: a spool needs none, and a shared busy disk would fail healthy uploads. Failing uploads on the node: clients already
   abort with a growing timeout, under which a disk that is merely slow succeeds. The state `disk_fault`: queries can run on a node whose writes fail.
-- **Cost.** One buffered write of a byte every 2 s. A compaction task that already runs on the node still waits ([K856](bug-K856-compaction-task-on-hung-disk.md)).
+- **Cost.** One buffered write of a byte every 2 s. A compaction task that already runs on the node is moved by a later fix ([K856](bug-K856-compaction-task-on-hung-disk.md)).
 - **Tests.** `HungDiskTest`, `HttpApiTest.nodeWithAStalledDiskIsTheLastResortForUploads`.

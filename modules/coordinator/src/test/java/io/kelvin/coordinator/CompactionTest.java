@@ -323,6 +323,23 @@ final class CompactionTest {
   }
 
   @Test
+  void movesATaskFromANodeWhoseDiskStalls() {
+    startCluster(false, AMPLE_SPACE_BYTES, 4);
+    compactor.buildMillis = Integer.MAX_VALUE;
+    cluster.await(requestCompaction(Long.MAX_VALUE, 1_000));
+    cluster.computeNodes.forEach(node -> node.isDiskSlow = true);
+    cluster.loop.runFor(30_000);
+    assertEquals(2, compactor.countBuildRequests());
+    compactor.buildMillis = 0;
+    for (FakeNode stalled : cluster.computeNodes) {
+      cluster.computeNodes.forEach(node -> node.isDiskSlow = node.id.equals(stalled.id));
+      cluster.loop.runFor(20_000);
+    }
+    assertEquals(4, compactor.countBuildRequests());
+    assertNull(compactDataset().error());
+  }
+
+  @Test
   void rebuildsSegmentsWhoseNodeHasRestarted() {
     startCluster(false, AMPLE_SPACE_BYTES, 2);
     startSlowBuilds();

@@ -10,6 +10,7 @@ import io.kelvin.protocol.proto.CompactionTaskStatus;
 import io.kelvin.protocol.proto.NodeInfo;
 import io.kelvin.protocol.proto.StartCompactionTaskRequest;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,15 +22,20 @@ final class RemoteTask {
   /** Exceeds the timeouts of the task's own calls, so that only a hung node reaches it. */
   private static final long MAX_STALL_MILLIS = 300_000;
 
+  /** The limit while the node's disk stalls, which holds the task's spool. */
+  private static final long MAX_DISK_STALL_MILLIS = 15_000;
+
   private final LeaderTerm term;
   private final NodeInfo node;
+  private final BooleanSupplier hasStalledDisk;
   private final CompactionTaskId id;
   private final CompletableFuture<CompactionTaskResult> result = new CompletableFuture<>();
   private CompactionTaskStatus status = CompactionTaskStatus.getDefaultInstance();
   private long progressMillis;
 
-  RemoteTask(LeaderTerm term, NodeInfo node) {
+  RemoteTask(LeaderTerm term, NodeInfo node, BooleanSupplier hasStalledDisk) {
     this.term = term;
+    this.hasStalledDisk = hasStalledDisk;
     this.node = node;
     id = CompactionTaskId.newBuilder().setTaskId(term.getRandom().nextLong()).build();
   }
@@ -71,13 +77,15 @@ final class RemoteTask {
       progressMillis = term.getMillis();
     }
     status = latest;
+    long stallMillis = term.getMillis() - progressMillis;
     if (latest.hasResult()) {
       result.complete(latest.getResult());
-    } else if (term.getMillis() - progressMillis > MAX_STALL_MILLIS) {
+    } else if (stallMillis > MAX_STALL_MILLIS
+        || (stallMillis > MAX_DISK_STALL_MILLIS && hasStalledDisk.getAsBoolean())) {
       throw new KelvinException(
           ErrorCode.TIMEOUT,
           "the compaction task on %s has made no progress for %d ms"
-              .formatted(node.getNodeId(), MAX_STALL_MILLIS));
+              .formatted(node.getNodeId(), stallMillis));
     } else {
       pollStatus();
     }

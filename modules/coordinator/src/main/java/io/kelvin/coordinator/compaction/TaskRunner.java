@@ -151,7 +151,7 @@ final class TaskRunner {
       slots.releaseSlot(node);
       throw createCancellation();
     }
-    RemoteTask task = new RemoteTask(term, node);
+    RemoteTask task = new RemoteTask(term, node, () -> slots.hasStalledDisk(node));
     runningTasks.add(task);
     return Failures.capture(createRequest)
         .thenCompose(

@@ -77,6 +77,15 @@ final class TaskSlots {
     penaltyEndsByNodeId.put(node.getNodeId(), term.getMillis() + FAILURE_PENALTY_MILLIS);
   }
 
+  /** Returns whether the disk of {@code node} stalls, and other nodes can take its tasks. */
+  boolean hasStalledDisk(NodeInfo node) {
+    return listNodes().stream()
+            .anyMatch(
+                live ->
+                    live.getId().equals(node.getNodeId()) && live.getHeartbeat().getIsDiskSlow())
+        && membership.getDegradedNodeIds().contains(node.getNodeId());
+  }
+
   /** Returns why no task runs although some wait. */
   Optional<String> findObstacle() {
     if (waiters.isEmpty() || !taskCountsByNodeId.isEmpty()) {
