@@ -1,7 +1,9 @@
-# K855: the retry timeout ends a download during a tolerated outage (open)
+# K855: the retry timeout discarded a result during a tolerated outage
 
 - **Found by** an independent tester (a model).
-- **How it shows.** By the code: if no compute node is live for 60 s after a query has succeeded, `kelvin query` fails and releases the result. A backup's download fails at a second fault over 60 s after its first.
-- **Cause.** `QueryRunner` releases the result after any failure, and `AdminClient.sendSlowRequest` counts attempts that advance against the retry timeout.
-- **Proposed fix.** Keep an unsaved result after `unavailable`, and treat slow requests as uploads are ([K832](bug-K832-long-upload-fails-at-second-fault.md)).
-- **Test.** None yet.
+- **How it showed.** By the code: if no compute node was live for 60 s after a query had succeeded, `kelvin query` failed and released the result. A backup's download failed at a second fault over 60 s after its first.
+- **Cause.** `QueryRunner` released the result after any failure, and `AdminClient.sendSlowRequest` counted attempts that advanced against the retry timeout.
+- **Fix.** The command still fails at its retry timeout, but keeps a finished result, and prints the command that downloads it. A slow request whose reply breaks off starts the retry timeout again,
+  up to 10 times, as an upload does ([K832](bug-K832-long-upload-fails-at-second-fault.md)).
+- **Cost.** Such a result stays until it expires. Python's `Client.query` still releases its result on any exception, as documented; `submit` and `get_result` do not.
+- **Tests.** `QueryRunnerTest`, `AdminClientTest.interruptedBackupStartsTheRetryTimeoutAgain`.

@@ -191,13 +191,21 @@ public final class AdminClient {
         throw failure;
       }
     }
+    Retry retry = coordinators.createRetry().deferDeadline();
     return coordinators.send(
         method,
         path,
         body,
         SLOW_REQUEST_MILLIS,
-        coordinators.createRetry().deferDeadline(),
-        reader);
+        retry,
+        reply -> {
+          try {
+            return reader.readReply(reply);
+          } catch (IOException interruption) {
+            retry.recordInterruption();
+            throw interruption;
+          }
+        });
   }
 
   private static long copyDurably(InputStream body, Path file) throws IOException {

@@ -75,6 +75,7 @@ public final class ResultDownloader {
   private final RemoteQuery query;
   private final Path stagingDirectory;
   private final ProgressListener listener;
+  private long successNanos;
   private final int connectionCount;
   private final SuspectHosts suspectHosts = new SuspectHosts();
   private ExecutorService workers;
@@ -109,12 +110,18 @@ public final class ResultDownloader {
     return download();
   }
 
+  /** Returns whether the query has succeeded, and a later download may not meet {@code failure}. */
+  public boolean isResumableAfter(Exception failure) {
+    return successNanos != 0
+        && failure instanceof KelvinException error
+        && Retry.isTransient(error);
+  }
+
   private Download pollUntilComplete() {
     PlanDownload plan = null;
     String cursor = null;
     Retry retry = query.getCoordinators().createRetry();
     long bytesAtLastFailure = -1;
-    long successNanos = 0;
     while (true) {
       Map<String, Object> status = query.pollSlices(cursor);
       cursor = status.get("cursor") instanceof String nextCursor ? nextCursor : null;

@@ -18,11 +18,15 @@ final class Retry {
   private static final int MAX_TIMEOUT_MILLIS = 30_000;
   private static final Backoff BACKOFF = new Backoff(10, 400);
 
+  /** How many attempts that fail after they have advanced start the retry timeout again. */
+  private static final int MAX_INTERRUPTION_COUNT = 10;
+
   private long startNanos = System.nanoTime();
   private final long retryTimeoutMillis;
   private int attemptTimeoutMillis;
   private boolean isDeadlineDeferred;
   private int failureCount;
+  private int interruptionCount;
 
   Retry(long retryTimeoutMillis, int initialAttemptTimeoutMillis) {
     this.retryTimeoutMillis = retryTimeoutMillis;
@@ -72,6 +76,13 @@ final class Retry {
   Retry deferDeadline() {
     isDeadlineDeferred = true;
     return this;
+  }
+
+  /** Records that an attempt has failed after it advanced. */
+  void recordInterruption() {
+    if (++interruptionCount <= MAX_INTERRUPTION_COUNT) {
+      deferDeadline();
+    }
   }
 
   long getElapsedMillis() {

@@ -1,5 +1,6 @@
 package io.kelvin.client;
 
+import io.kelvin.core.DryRun;
 import io.kelvin.core.DuplicateTile;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Json;
@@ -38,13 +39,11 @@ public final class TileUploader {
   /** How many such series of extensions an attempt gets while other uploads make progress. */
   private static final int MAX_SERIES_COUNT = 20;
 
-  /** How many attempts that fail after they have advanced start the retry timeout again. */
-  private static final int MAX_INTERRUPTION_COUNT = 10;
-
   /** The upload URLs, and the catalog version at which they were issued. */
   private record Session(
       long baseVersion,
       long tileFormatVersion,
+      boolean supportsDryRun,
       List<String> urls,
       List<String> fallbackUrls,
       long creationNanos) {
@@ -154,6 +153,9 @@ public final class TileUploader {
     boolean replace = options.replace();
     // A replace must see every earlier change of the tile, so it cannot use a cached version.
     Session session = replace ? fetchSession() : getSession();
+    if (options.isDryRun() && !session.supportsDryRun()) {
+      throw DryRun.createUnsupportedError();
+    }
     String parameters =
         "&tile_id=%s&replace=%s&base_version=%s&request_id=%s&content_hash=%s&keep_both=%s"
                 .formatted(
@@ -193,7 +195,6 @@ public final class TileUploader {
     Retry retry = coordinators.createRetry().deferDeadline();
     Set<String> untrustedOrigins = new HashSet<>();
     long lastProgress = getKnownProgress();
-    int interruptionCount = 0;
     while (true) {
       List<String> urls =
           suspectHosts.filterUrls(
@@ -225,9 +226,8 @@ public final class TileUploader {
             retry.getElapsedMillis()
                 - startMillis
                 - (failure.getCode() == ErrorCode.TIMEOUT ? call.getWriteIdleMillis() : 0);
-        if (advancingMillis >= Retry.INITIAL_TIMEOUT_MILLIS
-            && ++interruptionCount <= MAX_INTERRUPTION_COUNT) {
-          retry.deferDeadline();
+        if (advancingMillis >= Retry.INITIAL_TIMEOUT_MILLIS) {
+          retry.recordInterruption();
         }
       } catch (KelvinException errorReply) {
         failure = errorReply;
@@ -433,6 +433,7 @@ public final class TileUploader {
     return new Session(
         Json.getLong(reply, "base_version"),
         reply.containsKey("tile_format_version") ? Json.getLong(reply, "tile_format_version") : 1,
+        Json.getBoolean(reply, "supports_dry_run", false),
         urls,
         fallbackUrls,
         System.nanoTime());

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
@@ -23,6 +24,22 @@ class AdminClientTest {
       server.addReplies("/v1/cluster/backup", Reply.ofBytes(backup, ""));
       FakeServer.createClientWithLongTimeout(server.getUrl())
           .getAdmin()
+          .downloadBackup(directory.resolve("backup"));
+    }
+    assertArrayEquals(backup, Files.readAllBytes(directory.resolve("backup")));
+  }
+
+  @Test
+  void interruptedBackupStartsTheRetryTimeoutAgain(@TempDir Path directory) throws IOException {
+    byte[] backup = {1, 2, 3};
+    Reply truncated = new Reply(200, new byte[] {1}, backup.length, "");
+    try (FakeServer server = new FakeServer()) {
+      server.addReplies("/", Reply.ofJson());
+      server.addReplies("/v1/cluster/backup", truncated, truncated, Reply.ofBytes(backup, ""));
+      server.replyDelayMillis = 1_100;
+      var options = new ConnectionOptions(List.of(server.getUrl()), "token", null, false, 1_000);
+      new AdminClient(
+              new Coordinators(options, FakeServer.LONG_ATTEMPT_TIMEOUT_MILLIS, () -> false))
           .downloadBackup(directory.resolve("backup"));
     }
     assertArrayEquals(backup, Files.readAllBytes(directory.resolve("backup")));

@@ -69,6 +69,9 @@ public final class FeatureLevels {
   /** Query records have the running time of their acceptance. */
   public static final int ACCEPT_RUNNING_TIME = 6;
 
+  /** Every node obeys the {@code dry_run} of an upload. */
+  public static final int DRY_RUN_UPLOADS = 6;
+
   /** A deletion ends any number of tiles at one version. */
   public static final int ATOMIC_DELETIONS = 7;
 

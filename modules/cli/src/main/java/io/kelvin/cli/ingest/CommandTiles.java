@@ -45,6 +45,9 @@ final class CommandTiles {
 
   private @Nullable String failedListing;
 
+  /** Why a source of another shard may be a successor that {@link #successorsById} lacks. */
+  private @Nullable String uncheckedReason;
+
   CommandTiles(boolean replace) {
     this.replace = replace;
   }
@@ -110,6 +113,13 @@ final class CommandTiles {
         .put(computeHash(source), source.getLocation());
   }
 
+  /** Records that {@code source}, of another shard, could not be compared with the live tiles. */
+  synchronized void addUncheckedSource(Source source, String cause) {
+    uncheckedReason =
+        "%s of another shard may have them too, and %s; run the command without --shard"
+            .formatted(source.getLocation(), cause);
+  }
+
   synchronized boolean hasSuccessors() {
     return !successorsById.isEmpty();
   }
@@ -139,7 +149,10 @@ final class CommandTiles {
       addSuccessor(tileId, source);
       throw new Postponement();
     }
-    Optional<String> obstacle = findGap().or(() -> findOtherSuccessor(tileId, source));
+    Optional<String> obstacle =
+        findGap()
+            .or(() -> findOtherSuccessor(tileId, source))
+            .or(() -> Optional.ofNullable(uncheckedReason));
     if (obstacle.isPresent()) {
       throw new KelvinException(
           ErrorCode.CONFLICT,

@@ -4,6 +4,7 @@ import io.kelvin.cli.console.ByteSize;
 import io.kelvin.cli.console.Terminal;
 import io.kelvin.client.ConflictOptions;
 import io.kelvin.client.TileUploader;
+import io.kelvin.core.DryRun;
 import io.kelvin.core.DuplicateTile;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Json;
@@ -126,7 +127,8 @@ public final class IngestPipeline {
 
   /**
    * Blocks until a thread is free. The future has the id of a live tile that {@code input} could
-   * supersede as {@code tileId}, if it has the time range of a postponed tile. Prints nothing.
+   * supersede as {@code tileId}, if it has the time range of a postponed tile. It fails if the
+   * cluster has no dry runs. Prints nothing.
    */
   CompletableFuture<Optional<String>> submitDryRun(TileInput input, String tileId) {
     threadSlots.acquireUninterruptibly();
@@ -156,6 +158,9 @@ public final class IngestPipeline {
     } catch (RuntimeException | Error failure) {
       // An unreadable source supersedes nothing, and its own shard reports it.
       KelvinException error = KelvinException.from(failure);
+      if (DryRun.isUnsupported(error)) {
+        throw error;
+      }
       recordFatalFailure(error);
       return DuplicateTile.parseConflict(error).map(DuplicateTile::tileId);
     }

@@ -72,8 +72,14 @@ final class TileSubmitter {
               .submitDryRun(
                   new SourceInput(source, context, List.of()), source.listTileIds().getLast())
               .thenAccept(
-                  tileId ->
-                      tileId.ifPresent(id -> context.commandTiles().addSuccessor(id, source))));
+                  tileId -> tileId.ifPresent(id -> context.commandTiles().addSuccessor(id, source)))
+              .exceptionally(
+                  failure -> {
+                    context
+                        .commandTiles()
+                        .addUncheckedSource(source, KelvinException.from(failure).getMessage());
+                    return null;
+                  }));
     }
     return CompletableFuture.allOf(futures.toArray(CompletableFuture[]::new));
   }

@@ -151,9 +151,12 @@ final class TileTarget {
       if (failure.getCode() != ErrorCode.CONFLICT) {
         throw failure;
       }
-      if (DryRun.isAcceptance(failure)) {
+      if (DryRun.isAcceptance(failure) || DryRun.isUnsupported(failure)) {
         commandTiles.checkAllAttempted();
-        throw createAmbiguityConflict(predecessorId.orElseThrow(), otherMembers);
+        throw createAmbiguityConflict(
+            predecessorId.orElseThrow(),
+            otherMembers,
+            DryRun.isAcceptance(failure) ? "is no duplicate of it" : failure.getMessage());
       }
       Optional<InexactDuplicate> inexact = InexactDuplicate.parseConflict(failure);
       if (inexact.isPresent() && !options.keepBoth()) {
@@ -207,12 +210,13 @@ final class TileTarget {
         .findFirst();
   }
 
-  private KelvinException createAmbiguityConflict(String id, Map<String, String> otherMembers) {
+  private KelvinException createAmbiguityConflict(
+      String id, Map<String, String> otherMembers, String reason) {
     return new KelvinException(
         ErrorCode.CONFLICT,
-        ("%s: the live tile \"%s\", from %s, has this member's name but is no duplicate of it. If"
+        ("%s: the live tile \"%s\", from %s, has this member's name but %s. If"
                 + " the member is a revision of a tile, delete that first or pass its id with"
                 + " --tile-id and --replace; to add it as a further tile, omit --replace")
-            .formatted(source.getLocation(), id, otherMembers.get(id)));
+            .formatted(source.getLocation(), id, otherMembers.get(id), reason));
   }
 }

@@ -57,12 +57,13 @@ public final class QueryRunner {
         var _ = new ShutdownHook(() -> abortQuery(output, submission), terminal)) {
       long startNanos = System.nanoTime();
       RemoteQuery query = submission.submitQuery();
+      ResultDownloader downloader = createDownloader(query, output);
       ResultDownloader.Download download;
       try {
-        download = createDownloader(query, output).download();
+        download = downloader.download();
         publishResult(download, output, format);
       } catch (IOException | RuntimeException failure) {
-        if (keepResult) {
+        if (keepResult || downloader.isResumableAfter(failure)) {
           terminal.printNote("query " + query.getId() + " has not been cancelled or released");
           terminal.printNote("`kelvin queries download " + query.getId() + "` fetches its result");
         } else {

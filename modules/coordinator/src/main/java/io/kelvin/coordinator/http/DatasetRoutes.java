@@ -146,6 +146,8 @@ final class DatasetRoutes {
             uploadUrls.urls(),
             "fallback_urls",
             uploadUrls.fallbackUrls(),
+            "supports_dry_run",
+            call.leader().term().getCatalog().getFeatureLevel() >= FeatureLevels.DRY_RUN_UPLOADS,
             "tile_format_version",
             FeatureLevels.getTileFormatVersion(
                 call.leader().term().getCatalog().getFeatureLevel()));

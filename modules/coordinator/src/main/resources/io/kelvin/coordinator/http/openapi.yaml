@@ -474,6 +474,7 @@ paths:
                   base_version: {type: integer}
                   urls: {$ref: "#/components/schemas/Strings"}
                   tile_format_version: {type: integer, description: The latest that the cluster's feature level permits}
+                  supports_dry_run: {type: boolean, description: Whether every node obeys an upload's dry_run}
         default: {$ref: "#/components/responses/Error"}
   /v1/cluster:
     get:
