@@ -20,6 +20,24 @@ The conditions are in a JSON body, because a misspelt URL parameter is ignored, 
 A time range or box selects the tiles wholly within it. With intersection, as in queries, "everything before 2026" would delete the
 granule that spans midnight.
 
+## One version for all steps
+
+Each step took a version, so a query could see a part of the deletion ([K716](bugs/bug-K716-bulk-deletion-is-not-atomic.md)). The options were compared by reasoning.
+
+| Option | Outcome |
+|---|---|
+| The leader holds queries back between a client's steps | Rejected: an election or a dead client exposes the part, and `snapshot_version` can name it |
+| Stage each step, and end all tiles in a last command | Rejected: that command is linear in the tiles, abandoned stages need an expiry, and a step's reply would no longer mean that its tiles are deleted |
+| Run queries on `base_version` meanwhile | Rejected: they would miss uploads that were acknowledged since |
+| `StartDeletion` commits ranges of versions; `ContinueDeletion` ends 1,024 of their tiles at a time, at the version of the start | Chosen. Every command is bounded, and any leader finishes it |
+
+A snapshot from that version on cannot be queried until the last tile has ended. Uploads go on. If one replaces a tile that is still pending, `TileTable.markEnded` gives the old tile the
+deletion's version; otherwise the snapshots between the two would have kept it. The histories of variables only grow at their ends, so they drop a tile at the version of its
+`ContinueDeletion`. The snapshots in between can therefore have a wider result type, or a variable without readings, but have the right tiles.
+
+The requests are unchanged, so earlier clients get this too. The later steps only report. They find their tiles by a request id that is derived from `base_version` and the filter,
+so two identical concurrent deletions both report a tile, and a tile that is purged before its step is not reported.
+
 ## Undoing the deletion of a dataset
 
 The options were compared by reasoning.

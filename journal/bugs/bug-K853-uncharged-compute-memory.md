@@ -4,4 +4,4 @@
 - **How it shows.** No exit has been observed.
 - **Cause.** A read of buckets can exceed its reservation fourfold, and a driver that waits for its plan's memory holds the query's text without a charge.
 - **Proposed fix.** Charge both before they are allocated.
-- **Test.** None: no workload is known that exceeds the margins of the heap or of direct memory.
+- **Test.** `ReplicaReaderTest.bucketsStayWithinTheirReservation` is expected to fail. The text has none, and no workload is known that exceeds the margins of the heap or of direct memory.

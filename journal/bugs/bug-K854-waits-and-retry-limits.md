@@ -5,4 +5,5 @@
   A query fails after 10 stalled drivers in a row, or after 100 that advance.
 - **Cause.** Each is a deliberate bound, of `ConnectivityMonitor`, `SliceRecovery` and `DriverSupervisor`.
 - **Proposed fix.** None yet; each alternative causes needless elections, failures or endless retries.
-- **Test.** None is expected to fail. `ConnectivityTest`, `MixedNodeSizesTest` and `QueryLifecycleTest` assert the present behaviour.
+- **Tests.** `ConnectivityTest.nodeThatOnlyTheFollowersReachStaysLive`, `MixedNodeSizesTest.readerDoesNotWaitForeverForTheLargeNode` and
+  `QueryLifecycleTest.queryOutlivesAnyNumberOfStalledDriversThatAdvance` are expected to fail.

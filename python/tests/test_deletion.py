@@ -145,3 +145,19 @@ def test_delayed_http_retry_keeps_later_ingest(
     client.ingest(dataset, tile_directory)
     assert send_deletion(**request).json()["tile_ids"] == tile_ids
     assert sum_values(client, dataset) == 30
+
+
+@pytest.mark.filterwarnings("ignore:the query selected no readings")
+def test_query_sees_all_or_none_of_a_deletion_of_several_steps(cluster: LocalCluster, client: kelvin.Client) -> None:
+    tile_count = 1100
+    cluster.run_command("generate", "many", f"--tiles={tile_count}", "--size=2")
+    query = {"dataset": "many", "bbox": [-180, -90, 180, 90], "grid": {"resolution": 180}}
+    query |= {"aggregates": {"count": {"op": "count"}}}
+    deletion = client.delete_tiles("many", id_pattern="*")
+    assert len(set(deletion.tile_ids)) == len(deletion.tile_ids) == tile_count
+    counts = [
+        client.query(query | {"snapshot_version": version})["count"].sum().item()
+        for version in range(deletion.base_version, deletion.version + 1)
+    ]
+    assert counts[0] > 0
+    assert set(counts) == {counts[0], 0}

@@ -104,3 +104,19 @@ def test_one_command_commits_only_one_quantity(client: kelvin.Client, tmp_path: 
         client.ingest("concurrent", tmp_path)
     days = [int(acknowledgement.tile_id[3]) for acknowledgement in failure.value.acknowledgements]
     assert sorted(days) in ([1, 3, 5, 7], [2, 4, 6, 8])
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, reason="K952: bands without labels are matched by index")
+def test_bands_without_labels_in_another_order_are_not_mixed(client: kelvin.Client, tmp_path: Path) -> None:
+    def write_bands(name: str, day: int, **values_by_polarization: float) -> Path:
+        transform = rasterio.Affine(1, 0, 20, 0, -1, 11)
+        with rasterio.open(tmp_path / name, "w", "GTiff", 1, 1, 2, "EPSG:4326", transform, "float32") as raster:
+            raster.write(np.float32(list(values_by_polarization.values())).reshape(2, 1, 1))
+            raster.update_tags(time_coverage_start=f"2026-01-0{day}")
+        return tmp_path / name
+
+    swapped, ordinary = write_bands("swapped.tif", 2, vh=3, vv=4), write_bands("ordinary.tif", 2, vv=3, vh=4)
+    assert swapped.read_bytes() == ordinary.read_bytes()
+    client.ingest("unlabelled", write_bands("first.tif", 1, vv=1, vh=2))
+    with pytest.raises(kelvin.IngestError):
+        client.ingest("unlabelled", swapped)

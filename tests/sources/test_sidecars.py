@@ -124,3 +124,24 @@ def test_image_for_every_name_is_no_mask(client: kelvin.Client, server: FileServ
         client.ingest("every_name", f"{server.url}/a.tif", **OPTIONS)
     assert sum_by_day(client, "every_name", "band_1") == {0: 33}
     assert "/a.tif.msk" not in [path for _, path, _ in server.requests]
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, reason="K950: a refused sidecar looks like an absent one")
+@pytest.mark.filterwarnings("ignore:.*answers 403 for absent files")
+def test_hidden_sidecar_is_applied_or_refused(client: kelvin.Client, server: FileServer) -> None:
+    """The server treats an image without a sidecar, which must be accepted, like one whose sidecar it refuses."""
+    url, server.absent_status = f"{server.url}/a.tif", 403
+    write_raster(server.directory / "a.tif", 3)
+    client.ingest("no_sidecar", url, time="2026-01-01")
+    assert sum_by_day(client, "no_sidecar", "band_1") == {0: 33}
+    first_requests, server.requests = server.requests, []
+
+    (server.directory / "a.tif.aux.xml").write_bytes(DOUBLING_SIDECAR)
+    server.faults["/a.tif.aux.xml"] = [403] * len(first_requests)
+    try:
+        client.ingest("hidden_sidecar", url, time="2026-01-01")
+    except kelvin.IngestError:
+        return
+    assert server.requests == first_requests
+    if sum_by_day(client, "hidden_sidecar", "band_1") != SCALED_SUMS:
+        pytest.fail("the image was stored without the scale of its sidecar")

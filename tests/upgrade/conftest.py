@@ -20,8 +20,9 @@ def release_sources(request: pytest.FixtureRequest) -> Path:
 
 
 def pytest_generate_tests(metafunc: pytest.Metafunc) -> None:
-    """Run each test on the data of every release, or of those in its module's TESTED_COMMITS."""
-    if "release_data" in metafunc.fixturenames:
+    """Run each test on the data of every release, or of those in its module's TESTED_COMMITS or its own parameters."""
+    own_parameters = [marker.args[0] for marker in metafunc.definition.iter_markers("parametrize")]
+    if "release_data" in metafunc.fixturenames and "release_commit" not in own_parameters:
         commits = getattr(metafunc.module, "TESTED_COMMITS", RELEASE_COMMITS)
         metafunc.parametrize("release_commit", commits)
 

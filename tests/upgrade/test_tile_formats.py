@@ -79,6 +79,7 @@ def create_query(dataset: str, **fields: object) -> JsonObject:
     return query | {"aggregates": _AGGREGATES} | fields
 
 
+@pytest.mark.parametrize("release_commit", ["4f9e2dde", *TESTED_COMMITS])
 def test_repeated_ingest_gets_its_first_acknowledgement(
     cluster: LocalCluster, release_cluster: LocalCluster, tmp_path: Path
 ) -> None:

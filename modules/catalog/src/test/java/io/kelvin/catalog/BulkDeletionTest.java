@@ -1,11 +1,14 @@
 package io.kelvin.catalog;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertSame;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.kelvin.core.Bounds;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Json;
 import io.kelvin.core.TileFilter;
+import io.kelvin.fakes.Allocations;
 import io.kelvin.protocol.proto.AddTile;
 import io.kelvin.protocol.proto.CancelQuery;
 import io.kelvin.protocol.proto.Command;
@@ -22,6 +25,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -103,6 +107,31 @@ class BulkDeletionTest {
     assertEquals(List.of(), catalog.state.listDatasetsWithPendingDeletion());
     assertEquals(19_998, catalog.state.findDataset(DATASET).orElseThrow().getTileCount());
     assertEquals(endVersion, catalog.state.listFilesOf(compacted).getFirst().getEndVersion());
+  }
+
+  @Test
+  void listingAndDeletionVisitASegmentOncePerBatch() {
+    List<TileRecord> tiles =
+        IntStream.range(0, 4_000).mapToObj(index -> catalog.replaceTile("t" + index, "h")).toList();
+    catalog.swapFiles(
+        catalog
+            .createSwap(tiles.stream().map(TileRecord::getBlobId).toList())
+            .addOutputs(
+                catalog.createOutput(
+                    tiles.stream()
+                        .collect(
+                            Collectors.toMap(
+                                TileRecord::getVersion, TileRecord::getReadingCount)))));
+    List<List<TileRecord>> files = catalog.state.listFilesOfEach(tiles);
+    assertEquals(catalog.state.listFilesOf(tiles.getFirst()), files.getFirst());
+    assertSame(files.getFirst().getFirst(), files.getLast().getFirst());
+
+    DeletionBatch batch = catalog.state.selectDeletionBatch(DATASET, ALL_TILES, 0, tiles.size());
+    long bytesPerTile =
+        Allocations.measureBytes(() -> deleteBatch(batch, "r")) / batch.versions().size();
+    assertTrue(
+        bytesPerTile < tiles.size() * Long.BYTES / 2,
+        "each tile copies the end versions: " + bytesPerTile);
   }
 
   private void startDeletion(Map<String, Object> filter) {

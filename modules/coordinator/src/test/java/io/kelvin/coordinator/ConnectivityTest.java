@@ -2,8 +2,10 @@ package io.kelvin.coordinator;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import io.kelvin.coordinator.membership.Node;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.fakes.FakeNetwork;
+import io.kelvin.fakes.KnownBugs;
 import io.kelvin.protocol.BlobMethods;
 import io.kelvin.protocol.DriverMethods;
 import io.kelvin.protocol.proto.HeartbeatRequest;
@@ -67,6 +69,17 @@ class ConnectivityTest {
       cluster.loop.runFor(30_000);
       assertEquals(1, getTermNumber());
     }
+  }
+
+  @Test
+  void nodeThatOnlyTheFollowersReachStaysLive() {
+    FakeNode node = cluster.storageNodes.getFirst();
+    cutLinks(List.of("c0:1"), List.of(node));
+    cluster.loop.runFor(60_000);
+    KnownBugs.expectFailure(
+        "K854",
+        cluster.getMember(node).getState() == Node.State.DEAD,
+        "a node that two of three coordinators reach counts as dead");
   }
 
   @Test

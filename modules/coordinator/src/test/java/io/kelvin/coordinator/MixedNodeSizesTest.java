@@ -3,6 +3,7 @@ package io.kelvin.coordinator;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.kelvin.fakes.KnownBugs;
 import io.kelvin.protocol.LeaderMethods;
 import io.kelvin.protocol.proto.NodeInfo;
 import io.kelvin.protocol.proto.RecoverSliceRequest;
@@ -63,6 +64,27 @@ class MixedNodeSizesTest {
     largeNode.start();
     cluster.loop.runUntil(() -> largeNode.drivers.containsKey(query.id), 10_000);
     assertTrue(query.getStatus().isRecomputing());
+  }
+
+  @Test
+  void readerDoesNotWaitForeverForTheLargeNode() {
+    FakeNode holder = cluster.storageNodes.getFirst();
+    cluster.await(query.finish(1, query.writeSlice(0, holder)));
+    RecoverSliceRequest request =
+        RecoverSliceRequest.newBuilder().setBlob(holder.results.iterator().next()).build();
+    smallNodes.forEach(node -> node.needsLargerNode = true);
+    cluster.await(cluster.getLeader().membership().setDraining(cluster.getMember(largeNode), true));
+    holder.kill();
+    boolean isRefused = false;
+    for (int requestCount = 0; requestCount < 100 && !isRefused; requestCount++) {
+      var reply = cluster.callLeader(LeaderMethods.RECOVER_SLICE, request);
+      cluster.loop.runFor(1_000);
+      isRefused = reply.isCompletedExceptionally();
+    }
+    KnownBugs.expectFailure(
+        "K854",
+        !isRefused && query.getStatus().waitReason().contains(largeNode.id),
+        "a reader still waits for a draining node after 100 s, shortly before its result expires");
   }
 
   @Test

@@ -14,6 +14,7 @@ import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.core.Query;
 import io.kelvin.core.QueryParser;
+import io.kelvin.fakes.KnownBugs;
 import io.kelvin.protocol.LeaderMethods;
 import io.kelvin.protocol.proto.BlobCopy;
 import io.kelvin.protocol.proto.BlobId;
@@ -319,6 +320,15 @@ class QueryLifecycleTest {
   void queryOutlives99StalledDriversThatAdvanceBelowItsGreatestProgress() {
     assertEquals(100, countStalledDriversUntilFailure(0.1, 0.2));
     assertTrue(query.getRecord().getErrorMessage().contains("below the query's greatest progress"));
+  }
+
+  @Test
+  void queryOutlivesAnyNumberOfStalledDriversThatAdvance() {
+    int driverCount = countStalledDriversUntilFailure(0.1, 0.2);
+    KnownBugs.expectFailure(
+        "K854",
+        !query.getRecord().getErrorCode().isEmpty(),
+        "the query failed after " + driverCount + " stalled drivers");
   }
 
   @Test

@@ -14,6 +14,7 @@ import io.kelvin.executor.cache.LocalCacheFile;
 import io.kelvin.executor.peer.Peers;
 import io.kelvin.fakes.FakeLoop;
 import io.kelvin.fakes.FakeNetwork;
+import io.kelvin.fakes.KnownBugs;
 import io.kelvin.format.TileIndex;
 import io.kelvin.protocol.BlobMethods;
 import io.kelvin.protocol.proto.ReadBlobsRequest;
@@ -79,6 +80,18 @@ class ReplicaReaderTest {
     assertInstanceOf(DenseBucketsException.class, read.exceptionNow());
     assertEquals(0, reader.source.reader.getReplica(fast.address).pendingBytes);
     assertEquals(0, reader.source.reader.getReplica(slow.address).pendingBytes);
+  }
+
+  @Test
+  void bucketsStayWithinTheirReservation() {
+    reader.lonFilter = new BucketFilter(List.of(new BucketFilter.Term(0, 0, 1)));
+    CompletableFuture<?> read = readColumns(20);
+    clock.runUntil(read::isDone, 60_000);
+    long servedBytes = fast.servedBytes + slow.servedBytes;
+    KnownBugs.expectFailure(
+        "K853",
+        servedBytes > reader.reservedBytes,
+        "a job that reserved %d bytes received %d".formatted(reader.reservedBytes, servedBytes));
   }
 
   @Test

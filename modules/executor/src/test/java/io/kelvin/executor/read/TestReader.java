@@ -35,6 +35,9 @@ final class TestReader {
 
   BucketFilter expectedLonFilter = BucketFilter.ALL;
 
+  /** The buffer space that a job would have reserved for the last read. */
+  long reservedBytes;
+
   long freeIndexPoolBytes = Integer.MAX_VALUE;
   List<String> addresses;
 
@@ -76,6 +79,7 @@ final class TestReader {
     ChunkLease lease =
         source.openLease(clock.getMillis() + deferralMillis, PROBE_TIMEOUT_MILLIS, access);
     lease.expectSparseBuckets();
+    reservedBytes = lease.estimateBytes(selection);
     return lease
         .readIndexes(List.of(task.build()))
         .thenCompose(

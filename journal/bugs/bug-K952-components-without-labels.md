@@ -1,0 +1,14 @@
+# K952: components without labels are matched by index (open)
+
+- **Found by** the fix of [K805](bug-K805-quantities-share-variable.md), which recorded it as a limit.
+- **How it shows.** Two GeoTIFFs without band descriptions have VV, VH and VH, VV. `band_1` then averages both polarizations, with exit status 0.
+- **Cause.** Neither file states what its bands are. A tile from before feature level 6 is in the same position, since its file's descriptions, standard names and flags were never stored.
+- **Why it is open.** The second file has the bytes of a file in the first order whose VV and VH have those values, which the test asserts. No reader can accept one and not the other.
+
+| Option | Verdict |
+|---|---|
+| Refuse a second file without labels, unless `--match-by-index` is given | Fails every series of undescribed GeoTIFFs, and every dataset of an earlier release at its first new file |
+| Compare the bands' ranges or histograms with the dataset's | A guess: seasons and scenes differ by more than neighbouring bands do |
+| Record the declarations of an earlier tile when its file is ingested again | Possible, and not done. It protects only a dataset whose files are ingested again before the first new one |
+
+- **Test.** `test_bands_without_labels_in_another_order_are_not_mixed` is expected to fail.
