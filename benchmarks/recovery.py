@@ -85,12 +85,12 @@ def create_queries(term_count: int) -> dict[str, JsonObject]:
     return queries
 
 
-def throttle_process(node: IsolatedNode, has_ended: threading.Event) -> None:
+def throttle_process(node: IsolatedNode, has_ended: threading.Event, running_share: float = SLOW_RUNNING_SHARE) -> None:
     while not has_ended.is_set():
         node.send_signal(signal.SIGSTOP)
-        has_ended.wait(SLOW_PERIOD_SECONDS * (1 - SLOW_RUNNING_SHARE))
+        has_ended.wait(SLOW_PERIOD_SECONDS * (1 - running_share))
         node.send_signal(signal.SIGCONT)
-        has_ended.wait(SLOW_PERIOD_SECONDS * SLOW_RUNNING_SHARE)
+        has_ended.wait(SLOW_PERIOD_SECONDS * running_share)
 
 
 class Benchmark:

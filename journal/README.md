@@ -53,6 +53,7 @@ One file per design decision, with every option, its numbers and the wrong guess
 - [The order of a batch, and recall from nodes that wait for disks](batch-order.md)
 - [Fair shares on top of deadlines](fair-shares.md)
 - [Running queries leave slow nodes, and grow](slow-nodes.md)
+- [The leader measures slow nodes](slow-nodes-at-scale.md)
 - [The remaining time](remaining-time.md)
 
 ## Failures

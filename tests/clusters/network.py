@@ -116,10 +116,19 @@ class Network:
     def limit_bandwidth(self, node_id: str, rate: str) -> None:
         """Limit both directions of a node's link to rate, in the units of tc."""
         qdisc = ["root", "tbf", "rate", rate, "burst", "16kb", "latency", "100ms"]
-        for prefix, device in (([], node_id), (self.get_command_prefix(node_id), "uplink")):
+        for prefix, device in self._list_link_ends(node_id):
             # The filter drops every packet that exceeds its burst.
             run_tool(*prefix, "ip", "link", "set", device, "mtu", "1500")
             run_tool(*prefix, "tc", "qdisc", "add", "dev", device, *qdisc)
+
+    def restore_bandwidth(self, node_id: str) -> None:
+        """Undo limit_bandwidth."""
+        for prefix, device in self._list_link_ends(node_id):
+            run_tool(*prefix, "tc", "qdisc", "delete", "dev", device, "root")
+            run_tool(*prefix, "ip", "link", "set", device, "mtu", "65000")
+
+    def _list_link_ends(self, node_id: str) -> list[tuple[list[str], str]]:
+        return [([], node_id), (self.get_command_prefix(node_id), "uplink")]
 
     def _apply_blocks(self) -> None:
         commands = ["flush set ip faults packets", "flush set ip faults connections"]

@@ -23,6 +23,10 @@ public final class BandwidthProbe {
 
   private static final long TIMEOUT_MILLIS = 10_000;
   private static final long MAX_TRANSFER_MILLIS = 500;
+
+  /** An echo takes twice as long at 10 Mbit/s. */
+  private static final long MAX_UNDELAYED_TRANSFER_MILLIS = 50;
+
   private static final int ROUND_TRIPS_PER_ECHO = 2;
 
   /** Covers every address that the leader sends, so that one slow storage node does not count. */
@@ -34,6 +38,7 @@ public final class BandwidthProbe {
   private int addressIndex;
   private int slowEchoCount;
   private boolean isPending;
+  private boolean wasEchoDelayed;
 
   public BandwidthProbe(Transport transport, EventLoop loop) {
     this.transport = transport;
@@ -43,6 +48,11 @@ public final class BandwidthProbe {
   /** Returns whether the latest {@link #MIN_SLOW_ECHO_COUNT} echoes have all been slow. */
   public boolean isLinkSlow() {
     return slowEchoCount >= MIN_SLOW_ECHO_COUNT;
+  }
+
+  /** Returns whether the latest echo was slow enough to be a symptom, though not a proof. */
+  boolean wasEchoDelayed() {
+    return wasEchoDelayed;
   }
 
   /** Probes the next of {@code addresses} if that is due. A failed ping changes nothing. */
@@ -71,14 +81,15 @@ public final class BandwidthProbe {
   }
 
   private void sendEcho(String address, long pingMillis) {
-    long deadlineMillis =
-        loop.getMillis() + ROUND_TRIPS_PER_ECHO * pingMillis + MAX_TRANSFER_MILLIS;
+    long earliestEndMillis = loop.getMillis() + ROUND_TRIPS_PER_ECHO * pingMillis;
     transport
         .call(address, BlobMethods.ECHO, ECHO_REQUEST, TIMEOUT_MILLIS)
         .whenCompleteAsync(
             (_, _) -> {
               isPending = false;
-              if (loop.getMillis() <= deadlineMillis) {
+              long transferMillis = loop.getMillis() - earliestEndMillis;
+              wasEchoDelayed = transferMillis > MAX_UNDELAYED_TRANSFER_MILLIS;
+              if (transferMillis <= MAX_TRANSFER_MILLIS) {
                 slowEchoCount = 0;
               } else if (++slowEchoCount < MIN_SLOW_ECHO_COUNT) {
                 nextProbeMillis = Long.MIN_VALUE;

@@ -16,11 +16,13 @@ import io.kelvin.executor.QueryExecutor;
 import io.kelvin.executor.cache.CacheDisk;
 import io.kelvin.executor.cache.LocalCacheFile;
 import io.kelvin.executor.session.ExecutorContext;
+import io.kelvin.executor.session.SlowdownMeter;
 import io.kelvin.protocol.DriverMethods;
 import io.kelvin.protocol.MemoryBudget;
 import io.kelvin.storage.BlobService;
 import io.kelvin.storage.DiskMonitor;
 import io.kelvin.transport.EventLoop;
+import io.kelvin.transport.Transport;
 import io.kelvin.transport.http.HttpResponse;
 import io.kelvin.transport.http.HttpRouter;
 import java.util.List;
@@ -81,6 +83,9 @@ public final class ComputeNode {
             runtime.createThreadPool("compaction", config.coreCount()));
     StorageProbe storageProbe = new StorageProbe(runtime.getTransport(), loop);
     BandwidthProbe bandwidthProbe = new BandwidthProbe(runtime.getTransport(), loop);
+    LocalHost host = new LocalHost(runtime.createThreadPool("cpu-probe", 1));
+    registerCapacityProbe(runtime.getTransport(), loop, host, executor.getSlowdownMeter());
+    SlownessSymptoms symptoms = new SlownessSymptoms(executor.getSlowdownMeter());
     HeartbeatSender heartbeats =
         new HeartbeatSender(
             runtime.getLeader(),
@@ -96,9 +101,16 @@ public final class ComputeNode {
                     .setIsWarmingUp(isWarmingUp.getAsBoolean())
                     .setIsStorageUnreachable(storageProbe.isStorageUnreachable())
                     .setIsStorageLinkSlow(bandwidthProbe.isLinkSlow())
+                    .setSymptomCount(
+                        symptoms.recordHeartbeat(
+                            loop.getMillis(),
+                            host.readUsage(),
+                            runtime.getTransport().isReceivingSlowly()
+                                || bandwidthProbe.wasEchoDelayed()))
                     .build(),
             response -> {
               executor.acceptHeartbeatResponse(response);
+              symptoms.recordResponse(response.getIntervalMillis());
               storageProbe.probeIfDue(response.getStorageProbeAddressesList());
               bandwidthProbe.probeIfDue(response.getStorageProbeAddressesList());
             });
@@ -106,6 +118,22 @@ public final class ComputeNode {
         "GET", "/health", _ -> CompletableFuture.completedFuture(checkHealth(heartbeats, blobs)));
     DiskMonitor.createForComputeNode(blobs, runtime.createThreadPool("disk-probe", 1)).start();
     runtime.startHeartbeats(heartbeats);
+  }
+
+  private static void registerCapacityProbe(
+      Transport transport, EventLoop loop, LocalHost host, SlowdownMeter meter) {
+    CapacityProbe probe = new CapacityProbe(transport, loop, host);
+    transport.register(
+        DriverMethods.MEASURE_CAPACITY,
+        loop,
+        request ->
+            probe
+                .measureCapacity(request)
+                .thenApply(
+                    capacity -> {
+                      meter.recordCoreShare(capacity.getCoreShare(), loop.getMillis());
+                      return capacity;
+                    }));
   }
 
   /**

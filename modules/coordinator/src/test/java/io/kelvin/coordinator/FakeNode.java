@@ -28,6 +28,7 @@ import io.kelvin.protocol.proto.Lineage;
 import io.kelvin.protocol.proto.ListBlobsRequest;
 import io.kelvin.protocol.proto.ListBlobsResponse;
 import io.kelvin.protocol.proto.ListDamagedBlobsResponse;
+import io.kelvin.protocol.proto.NodeCapacity;
 import io.kelvin.protocol.proto.NodeInfo;
 import io.kelvin.protocol.proto.NodeRole;
 import io.kelvin.protocol.proto.PlanUsage;
@@ -115,6 +116,10 @@ final class FakeNode {
   boolean isWarmingUp;
   boolean isStorageUnreachable;
   boolean isStorageLinkSlow;
+  int symptomCount;
+  double coreShare = 1;
+  double linkBytesPerSecond = 50e6;
+  int measurementCount;
   int probeAddressCount;
   boolean isListingFailing;
   int copyCount;
@@ -201,6 +206,16 @@ final class FakeNode {
     transport.register(
         BlobMethods.PING_BACK, cluster.loop, request -> PeerProber.pingCaller(transport, request));
     serve(transport, BlobMethods.RECORD_POSITION, this::recordPosition);
+    serve(
+        transport,
+        DriverMethods.MEASURE_CAPACITY,
+        _ -> {
+          measurementCount++;
+          return NodeCapacity.newBuilder()
+              .setCoreShare(coreShare)
+              .setLinkBytesPerSecond(linkBytesPerSecond)
+              .build();
+        });
     serve(transport, DriverMethods.START_DRIVER, this::startDriver);
     serve(
         transport,
@@ -271,6 +286,7 @@ final class FakeNode {
             .setIsWarmingUp(isWarmingUp)
             .setIsStorageUnreachable(isStorageUnreachable)
             .setIsStorageLinkSlow(isStorageLinkSlow)
+            .setSymptomCount(symptomCount)
             .setHasBeenLive(hasBeenLive);
     reservations.forEach(
         (queryId, bytes) ->

@@ -194,7 +194,7 @@ final class Execution implements SessionManager.Listener {
   public void onJoined(Participant participant, OpenQueryResponse response) {
     stats.endQueueing();
     dispatcher.addParticipant(participant, response);
-    slowNodes.recordSlowdown(participant, response.getSlowdown(), response.getHasSlowdownExpired());
+    slowNodes.addParticipant(participant, response);
     coverageTable.adoptPartials(participant, response);
     if (sessions.hasInitialSessions()) {
       listener.onReplacementJoined(participant.node.getNodeId());

@@ -6,6 +6,7 @@ import io.kelvin.protocol.proto.ClusterState;
 import io.kelvin.protocol.proto.GetMembersRequest;
 import io.kelvin.protocol.proto.GetMembersResponse;
 import io.kelvin.protocol.proto.Member;
+import io.kelvin.protocol.proto.NodeInfo;
 import io.kelvin.protocol.proto.NodeRole;
 import java.util.HashMap;
 import java.util.List;
@@ -75,6 +76,25 @@ final class Members {
 
   List<Member> getAvailable(NodeRole role) {
     return role == NodeRole.NODE_ROLE_STORAGE ? availableStorage : filterAvailable(role);
+  }
+
+  /** Returns the members with the slow ones as not live, so that they keep their regions. */
+  List<Member> listForPlanning() {
+    return getAvailable(NodeRole.NODE_ROLE_COMPUTE).stream().allMatch(Member::getIsSlow)
+        ? members
+        : members.stream()
+            .map(
+                member -> member.getIsSlow() ? member.toBuilder().setIsLive(false).build() : member)
+            .toList();
+  }
+
+  List<NodeInfo> listSlowNodes() {
+    return members.stream().filter(Member::getIsSlow).map(Member::getInfo).toList();
+  }
+
+  boolean isSlow(String nodeId) {
+    Member member = byId.get(nodeId);
+    return member != null && member.getIsSlow();
   }
 
   @Nullable Member findByNumber(int nodeNumber) {

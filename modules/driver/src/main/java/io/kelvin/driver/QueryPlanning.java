@@ -394,7 +394,7 @@ final class QueryPlanning {
     if (members.getAvailable(NodeRole.NODE_ROLE_COMPUTE).isEmpty()) {
       throw new KelvinException(ErrorCode.UNAVAILABLE, "no compute node is live");
     }
-    return new ClusterProfile(members.getAll(), members.getState());
+    return new ClusterProfile(members.listForPlanning(), members.getState());
   }
 
   private List<CompletableFuture<TilePage>> fetchPages(

@@ -245,11 +245,14 @@ final class SessionManager {
       participant.channel.close();
       needsSecondNode &= !participants.isEmpty();
       excludeNode(participant.node, isSuspected);
-      ExecutorCommand command =
-          ExecutorCommand.newBuilder().setAbandonedAddress(participant.node.getAddress()).build();
-      participants.forEach(other -> other.channel.send(command));
+      participants.forEach(other -> abandonPeer(other, participant.node));
       listener.onEvicted(participant, reason);
     }
+  }
+
+  private static void abandonPeer(Participant participant, NodeInfo peer) {
+    participant.channel.send(
+        ExecutorCommand.newBuilder().setAbandonedAddress(peer.getAddress()).build());
   }
 
   /** Returns how often the node has failed to write or read a spill file, this time included. */
@@ -328,6 +331,8 @@ final class SessionManager {
                     .filter(nodeId -> isExcludedAsSuspect(nodeId) || isKeptOut(nodeId))
                     .sorted()
                     .toList())
+            .addAllExcludedNodeIds(
+                members.listSlowNodes().stream().map(NodeInfo::getNodeId).toList())
             .build();
     scope.await(
         scope.context.leader().call(LeaderMethods.RESERVE_MEMORY, request, LEADER_TIMEOUT_MILLIS),
@@ -525,6 +530,12 @@ final class SessionManager {
     participant.channel.start(
         (reports, sync) -> listener.onReports(participant, reports, sync),
         reason -> evict(participant, reason));
+    if (scope.epoch > 1) {
+      // The calls of an earlier driver's session to a slow node would hold their buffers.
+      members.listSlowNodes().stream()
+          .filter(node -> !usedNodeIds.contains(node.getNodeId()))
+          .forEach(node -> abandonPeer(participant, node));
+    }
     listener.onJoined(participant, response);
   }
 

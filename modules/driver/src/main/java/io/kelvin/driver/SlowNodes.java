@@ -4,6 +4,7 @@ import io.kelvin.core.Optimization;
 import io.kelvin.core.Query;
 import io.kelvin.protocol.proto.ExecutorCommand;
 import io.kelvin.protocol.proto.Member;
+import io.kelvin.protocol.proto.OpenQueryResponse;
 import io.kelvin.protocol.proto.ScanComparison;
 import io.kelvin.protocol.proto.SyncResponse;
 import io.kelvin.protocol.proto.WorkStats;
@@ -17,7 +18,8 @@ import java.util.stream.Stream;
 /**
  * Marks the participants that are far slower than the others. Such a node gets tasks only while
  * many are unfinished, and gets no slices to hold or finish. It is evicted once waiting for it has
- * cost as much as redoing its partials. See journal/slow-nodes.md.
+ * cost as much as redoing its partials, or sooner if the leader has found it slow. See
+ * journal/slow-nodes.md.
  */
 final class SlowNodes {
   /** A node is sent a comparison for this much scan time, so a short query sends none. */
@@ -52,6 +54,12 @@ final class SlowNodes {
 
     /** The time for which the query has waited for slow nodes only, while this one was slow. */
     long blockingMillis;
+
+    /** The leader had found it slow before it joined, so the query has no better node. */
+    boolean isLastResort;
+
+    /** The time since the leader found it slow. */
+    long slowMillis;
   }
 
   private final QueryScope scope;
@@ -93,8 +101,14 @@ final class SlowNodes {
     }
   }
 
+  void addParticipant(Participant participant, OpenQueryResponse response) {
+    getLoad(participant).isLastResort = members.isSlow(participant.node.getNodeId());
+    recordSlowdown(participant, response.getSlowdown(), response.getHasSlowdownExpired());
+  }
+
   /** Takes these fields of the participant's latest response. */
-  void recordSlowdown(Participant participant, double slowdown, boolean hasSlowdownExpired) {
+  private void recordSlowdown(
+      Participant participant, double slowdown, boolean hasSlowdownExpired) {
     getLoad(participant).reportedSlowdown = slowdown;
     getLoad(participant).hasSlowdownExpired = hasSlowdownExpired;
   }
@@ -166,9 +180,13 @@ final class SlowNodes {
       double nanosPerTask = findMedian(measured, load -> load.recentNanos / load.recentTaskCount);
       loads.forEach((node, load) -> compareEndedTasks(node, load, nanosPerReading, nanosPerTask));
     }
+    for (Participant participant : List.copyOf(sessions.getParticipants())) {
+      leaveIfSlow(participant, elapsedMillis, nanosPerReading);
+    }
     if (isWaitingOnlyForSlowNodes()) {
       for (Participant participant : List.copyOf(sessions.getParticipants())) {
-        if (participant.isSlow()) {
+        if (participant.isSlow()
+            && !(participant.attempts.isEmpty() && participant.partials.isEmpty())) {
           evictIfCheaper(participant, elapsedMillis, nanosPerReading);
         }
       }
@@ -240,18 +258,40 @@ final class SlowNodes {
   private void evictIfCheaper(Participant slowNode, long elapsedMillis, double nanosPerReading) {
     Load load = getLoad(slowNode);
     load.blockingMillis += elapsedMillis;
-    double fastCoreCount =
-        sessions.getParticipants().stream()
-            .filter(node -> !node.isSlow())
-            .mapToDouble(node -> node.node.getCoreCount() / (1.0 + node.workList.otherQueryCount))
-            .sum();
-    double redoMillis =
-        coverageTable.countHeldReadings(slowNode) * nanosPerReading / 1e6 / fastCoreCount;
+    double redoMillis = estimateRedoMillis(slowNode, nanosPerReading);
     if ((double) load.blockingMillis > Math.max(MIN_BLOCKING_MILLIS, redoMillis)) {
       sessions.evictSlowNode(
           slowNode,
           "it is slow, and the query has waited %d ms for it".formatted(load.blockingMillis));
     }
+  }
+
+  /**
+   * Evicts a node that the leader has found slow, unless it ends its part in the time of a redo.
+   * The query does not first wait for it, so the redo overlaps the remaining work.
+   */
+  private void leaveIfSlow(Participant participant, long elapsedMillis, double nanosPerReading) {
+    if (isEnabled && members.isSlow(participant.node.getNodeId()) && !coverageTable.isFinished()) {
+      Load load = getLoad(participant);
+      load.slowMillis += elapsedMillis;
+      if (!load.isLastResort
+          && (double) load.slowMillis > estimateRedoMillis(participant, nanosPerReading)) {
+        sessions.evictSlowNode(participant, "the leader has found it slow");
+      }
+    }
+  }
+
+  /** Without another fast participant, a replacement of the same size redoes the work. */
+  private double estimateRedoMillis(Participant slowNode, double nanosPerReading) {
+    double fastCoreCount =
+        sessions.getParticipants().stream()
+            .filter(node -> node != slowNode && !node.isSlow())
+            .mapToDouble(node -> node.node.getCoreCount() / (1.0 + node.workList.otherQueryCount))
+            .sum();
+    return coverageTable.countHeldReadings(slowNode)
+        * nanosPerReading
+        / 1e6
+        / (fastCoreCount > 0 ? fastCoreCount : slowNode.node.getCoreCount());
   }
 
   private double findSlowdown(Participant participant) {

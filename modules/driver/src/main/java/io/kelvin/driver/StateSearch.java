@@ -28,6 +28,10 @@ final class StateSearch {
     CompletableFuture<Boolean> search = new CompletableFuture<>();
     List<CompletableFuture<?>> calls = new ArrayList<>();
     for (Member member : members.getAvailable(NodeRole.NODE_ROLE_COMPUTE)) {
+      if (member.getIsSlow()) {
+        // The other nodes scan the tiles of its slices sooner than it sends their states.
+        continue;
+      }
       calls.add(
           context
               .transport()

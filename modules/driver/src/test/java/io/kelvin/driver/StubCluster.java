@@ -176,6 +176,10 @@ final class StubCluster implements Leader {
   final Set<String> busyNodeIds = new HashSet<>();
 
   final Set<String> deadNodeIds = new HashSet<>();
+
+  /** The nodes that the leader has found slow. */
+  final Set<String> slowNodeIds = new HashSet<>();
+
   final List<ReportProgressRequest> progressReports = new ArrayList<>();
   final Set<String> firstPackTargets = new HashSet<>();
 
@@ -332,6 +336,8 @@ final class StubCluster implements Leader {
                   Member.newBuilder()
                       .setInfo(node)
                       .setNodeNumber(nodes.indexOf(node))
+                      .setIsDegraded(slowNodeIds.contains(node.getNodeId()))
+                      .setIsSlow(slowNodeIds.contains(node.getNodeId()))
                       .setIsLive(!deadNodeIds.contains(node.getNodeId()))));
       return response.build();
     } else if (method.equals(LeaderMethods.LIST_TILES)) {

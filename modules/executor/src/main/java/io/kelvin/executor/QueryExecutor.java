@@ -12,6 +12,7 @@ import io.kelvin.executor.schedule.TaskScheduler;
 import io.kelvin.executor.session.ExecutorContext;
 import io.kelvin.executor.session.ExecutorResources;
 import io.kelvin.executor.session.QuerySession;
+import io.kelvin.executor.session.SlowdownMeter;
 import io.kelvin.executor.task.Contributions;
 import io.kelvin.executor.task.ScanJob;
 import io.kelvin.executor.task.TaskRun;
@@ -110,6 +111,10 @@ public final class QueryExecutor {
     return resources.speedMeter().getSpeed().toBuilder()
         .setSecondsPerDiskRead(resources.chunkSource().getDiskLoad().getSecondsPerRead())
         .build();
+  }
+
+  public SlowdownMeter getSlowdownMeter() {
+    return resources.slowdownMeter();
   }
 
   public void acceptHeartbeatResponse(HeartbeatResponse response) {
@@ -240,6 +245,9 @@ public final class QueryExecutor {
             contributions,
             findScanKey(partials.getLayout()),
             () -> channels.size() - (channels.containsKey(queryId) ? 1 : 0));
+    if (adopted != null) {
+      channel.session.adoptPeerCalls(adopted.session);
+    }
     channels.put(queryId, channel);
     hasServedQuery = true;
     scheduleLeaseCheck(queryId, request.getSessionId());

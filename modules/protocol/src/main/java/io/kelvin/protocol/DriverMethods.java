@@ -5,6 +5,8 @@ import io.kelvin.protocol.proto.DescribeSlicesRequest;
 import io.kelvin.protocol.proto.DescribeSlicesResponse;
 import io.kelvin.protocol.proto.Empty;
 import io.kelvin.protocol.proto.ExplainResponse;
+import io.kelvin.protocol.proto.MeasureCapacityRequest;
+import io.kelvin.protocol.proto.NodeCapacity;
 import io.kelvin.protocol.proto.PreviewResultRequest;
 import io.kelvin.protocol.proto.PreviewResultResponse;
 import io.kelvin.protocol.proto.QuerySpec;
@@ -37,6 +39,9 @@ public final class DriverMethods {
 
   public static final Method<CompareTilesRequest, TileComparison> COMPARE_TILES =
       new Method<>(320, "compare_tiles", CompareTilesRequest.parser(), TileComparison.parser());
+
+  public static final Method<MeasureCapacityRequest, NodeCapacity> MEASURE_CAPACITY =
+      new Method<>(330, "measure_capacity", MeasureCapacityRequest.parser(), NodeCapacity.parser());
 
   private DriverMethods() {}
 }

@@ -145,7 +145,7 @@ final class NodeUrls {
     }
 
     private boolean isHealthy(Node node) {
-      return node.isLive() && !membership.isLate(node);
+      return node.isLive() && !membership.isLate(node) && !node.isSlow();
     }
   }
 

@@ -12,6 +12,7 @@ import io.kelvin.coordinator.membership.Membership;
 import io.kelvin.coordinator.membership.Node;
 import io.kelvin.coordinator.membership.Permission;
 import io.kelvin.coordinator.membership.RollbackCheck;
+import io.kelvin.coordinator.membership.SlowNodeMonitor;
 import io.kelvin.coordinator.query.QueryService;
 import io.kelvin.coordinator.replication.Replication;
 import io.kelvin.coordinator.replication.SampledSegments;
@@ -66,6 +67,7 @@ public record LeaderServices(
           }
         });
     term.schedulePeriodic(FailureDetector.TICK_MILLIS, admission::scheduleQueue);
+    SlowNodeMonitor.startMonitor(term, membership);
     RollbackCheck rollbackCheck = new RollbackCheck(term, membership);
     CatalogBackups backups =
         backupOptions == null
@@ -214,6 +216,7 @@ public record LeaderServices(
                 .setIsAwaited(membership.isAwaited(node))
                 .setIsDraining(membership.isExcludedByDrain(node))
                 .setIsDegraded(degradedNodeIds.contains(node.getId()))
+                .setIsSlow(node.isSlow() && degradedNodeIds.contains(node.getId()))
                 .setNodeNumber(node.getNumber())
                 .setSpeed(node.getHeartbeat().getSpeed())
                 .setReservedBytes(admission.getReservedBytes(node.getId()))

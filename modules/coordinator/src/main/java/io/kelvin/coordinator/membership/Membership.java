@@ -288,8 +288,9 @@ public final class Membership implements Admission.ComputeNodes {
   }
 
   /**
-   * Returns the compute nodes that reach no storage node, or only slowly, or whose own disk stalls.
-   * If those are the majority, the cause is a common one, and the list is empty.
+   * Returns the compute nodes that reach no storage node, or only slowly, or whose own disk stalls,
+   * and those of {@link SlowNodeMonitor}. If those are the majority, the cause is a common one, and
+   * the list is empty.
    */
   @Override
   public List<String> getDegradedNodeIds() {
@@ -301,10 +302,17 @@ public final class Membership implements Admission.ComputeNodes {
                 node ->
                     node.heartbeat.getIsStorageUnreachable()
                         || node.heartbeat.getIsStorageLinkSlow()
-                        || node.heartbeat.getIsDiskSlow())
+                        || node.heartbeat.getIsDiskSlow()
+                        || node.isSlow())
             .map(Node::getId)
             .toList();
     return 2 * nodeIds.size() <= computeNodes.size() ? nodeIds : List.of();
+  }
+
+  void setSlow(Node node, boolean isSlow) {
+    node.slowIncarnation = isSlow ? node.getIncarnation() : 0;
+    node.slowSinceMillis = detector.getObservedMillis();
+    version++;
   }
 
   /**

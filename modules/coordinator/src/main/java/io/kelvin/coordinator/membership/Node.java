@@ -71,6 +71,12 @@ public final class Node {
   /** The incarnation that has reported its shutdown, or 0. */
   long stoppedIncarnation;
 
+  /** The incarnation that {@link SlowNodeMonitor} has found slow, or 0. */
+  long slowIncarnation;
+
+  /** On the failure detector's clock: the time of that verdict. */
+  long slowSinceMillis;
+
   /** Completes when the node next becomes live. */
   CompletableFuture<Void> liveSignal = new CompletableFuture<>();
 
@@ -179,6 +185,16 @@ public final class Node {
   /** Returns whether the process has reported its shutdown. */
   public boolean hasStopped() {
     return stoppedIncarnation != 0 && stoppedIncarnation == getIncarnation();
+  }
+
+  /** Returns whether the process gets a fraction of its peers' CPU time or bandwidth. */
+  public boolean isSlow() {
+    return slowIncarnation != 0 && slowIncarnation == getIncarnation();
+  }
+
+  /** Returns whether the node was found slow after {@code millis} of the failure detector. */
+  public boolean hasBecomeSlowAfter(long millis) {
+    return isSlow() && slowSinceMillis > millis;
   }
 
   public boolean isLive() {

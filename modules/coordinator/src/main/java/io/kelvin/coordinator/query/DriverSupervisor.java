@@ -254,6 +254,8 @@ final class DriverSupervisor {
         replaceDriver(query, "its node died or restarted", node == null || !node.hasStopped());
       } else if (silenceMillis > timeoutMillis) {
         replaceDriver(query, "it sent no report for " + silenceMillis + " ms", true);
+      } else if (canLeaveSlowNode(query)) {
+        replaceDriver(query, "its node is slow", false);
       } else {
         query.withoutDriverSinceMillis = -1;
         boolean isQueued =
@@ -271,6 +273,21 @@ final class DriverSupervisor {
   private boolean isDriverNodeTooSmall(ActiveQuery query) {
     Node node = findDriverNode(query);
     return node != null && node.getInfo().getMemoryBudgetBytes() <= query.insufficientBudgetBytes;
+  }
+
+  /** A driver that was started on a slow node stays, because no better node could take it. */
+  private boolean canLeaveSlowNode(ActiveQuery query) {
+    Node node = findDriverNode(query);
+    if (node == null || !node.hasBecomeSlowAfter(query.driverStartMillis)) {
+      return false;
+    }
+    List<String> degradedNodeIds = membership.getDegradedNodeIds();
+    return degradedNodeIds.contains(node.getId())
+        && membership.getNodes(membership::acceptsQueries).stream()
+            .anyMatch(
+                other ->
+                    !degradedNodeIds.contains(other.getId())
+                        && other.getInfo().getMemoryBudgetBytes() > query.insufficientBudgetBytes);
   }
 
   private boolean isNodeSilent(ActiveQuery query) {

@@ -203,6 +203,15 @@ public final class QuerySession {
     }
   }
 
+  /** Lets {@link #abandonPeer} fail the pending calls of the session that this one replaces. */
+  public void adoptPeerCalls(QuerySession earlier) {
+    for (PeerCall call : earlier.peerCalls.values()) {
+      long callId = callCount++;
+      peerCalls.put(callId, call);
+      call.response().whenComplete((_, _) -> peerCalls.remove(callId));
+    }
+  }
+
   /** Permits calls to the holders that a new command names, since they have rejoined. */
   public void restorePeers(List<PartialRef> partials) {
     partials.forEach(partial -> abandonedAddresses.remove(partial.getAddress()));

@@ -26,18 +26,35 @@ public final class SlowdownMeter {
 
   private static final long MAX_EXPIRY_MILLIS = 480_000;
 
+  /**
+   * With this share of a core, scans are slow because their code is not compiled yet, or because
+   * the node's other threads are busy. Avoiding the node would keep its code uncompiled.
+   */
+  private static final double MIN_HEALTHY_CORE_SHARE = 0.4;
+
+  /** Beyond this, the processor itself is taken to be slow, which its share does not show. */
+  private static final double MAX_DISMISSED_SLOWDOWN = 16;
+
+  /** One pause of the node can give a comparison any ratio. */
+  private static final int MIN_UNDISMISSED_COMPARISON_COUNT = 3;
+
+  /** Covers several of the leader's measurements. */
+  private static final long DISMISSAL_MILLIS = 15_000;
+
   private final int coreCount;
   private double excessNanos;
 
   // The sums over the comparisons that have raised excessNanos since it was last 0.
   private double actualNanos;
   private double expectedNanos;
+  private int slowComparisonCount;
 
   private long expiryPeriodMillis = MIN_EXPIRY_MILLIS;
   private long lastComparisonMillis;
   private boolean isSlow;
+  private long dismissalEndMillis = Long.MIN_VALUE;
 
-  SlowdownMeter(int coreCount) {
+  public SlowdownMeter(int coreCount) {
     this.coreCount = coreCount;
   }
 
@@ -57,6 +74,7 @@ public final class SlowdownMeter {
     }
     lastComparisonMillis = nowMillis;
     if (addedNanos > 0) {
+      slowComparisonCount++;
       actualNanos += nanos;
       expectedNanos += (double) comparison.getMaxExpectedNanos();
     }
@@ -67,16 +85,41 @@ public final class SlowdownMeter {
     }
   }
 
+  /** Takes the CPU time that the process has recently got, as a share of the elapsed time. */
+  public void recordCoreShare(double coreShare, long nowMillis) {
+    if (coreShare >= MIN_HEALTHY_CORE_SHARE) {
+      dismissalEndMillis = nowMillis + DISMISSAL_MILLIS;
+      if (getRatio() <= MAX_DISMISSED_SLOWDOWN) {
+        reset();
+      }
+    }
+  }
+
+  /** Returns whether the scans are slow, or half of the evidence for that exists. */
+  public boolean needsMeasurement(long nowMillis) {
+    return !hasExpired(nowMillis)
+        && (isSlow || 2 * excessNanos >= SLOW_EXCESS_NANOS_PER_CORE * coreCount);
+  }
+
   /** Returns the node's scan time as a multiple of other nodes', or 0 unless it is slow. */
   public float getSlowdown(long nowMillis) {
-    return isSlow && !hasExpired(nowMillis)
-        ? (float) (actualNanos / Math.max(1, expectedNanos))
-        : 0;
+    return isReported(nowMillis) && !hasExpired(nowMillis) ? (float) getRatio() : 0;
   }
 
   /** Returns whether the latest comparisons showed the node to be slow, and have expired. */
   public boolean hasSlowdownExpired(long nowMillis) {
-    return isSlow && hasExpired(nowMillis);
+    return isReported(nowMillis) && hasExpired(nowMillis);
+  }
+
+  private boolean isReported(long nowMillis) {
+    return isSlow
+        && (nowMillis >= dismissalEndMillis
+            || (getRatio() > MAX_DISMISSED_SLOWDOWN
+                && slowComparisonCount >= MIN_UNDISMISSED_COMPARISON_COUNT));
+  }
+
+  private double getRatio() {
+    return actualNanos / Math.max(1, expectedNanos);
   }
 
   private boolean hasExpired(long nowMillis) {
@@ -85,6 +128,7 @@ public final class SlowdownMeter {
 
   private void reset() {
     excessNanos = 0;
+    slowComparisonCount = 0;
     actualNanos = 0;
     expectedNanos = 0;
     expiryPeriodMillis = MIN_EXPIRY_MILLIS;

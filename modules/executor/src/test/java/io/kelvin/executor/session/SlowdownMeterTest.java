@@ -50,6 +50,35 @@ class SlowdownMeterTest {
     assertFalse(meter.hasSlowdownExpired(nowMillis + 30_000));
   }
 
+  @Test
+  void slowScansOfANodeThatGetsItsCoreAreDismissed() {
+    recordScans(3, 500, 100, 100);
+    assertTrue(meter.needsMeasurement(nowMillis));
+    recordScans(2, 500, 100, 100);
+    meter.recordCoreShare(0.2, nowMillis);
+    assertEquals(5, meter.getSlowdown(nowMillis));
+    meter.recordCoreShare(0.9, nowMillis);
+    assertFalse(meter.needsMeasurement(nowMillis));
+    recordScans(10, 500, 100, 100);
+    assertEquals(0, meter.getSlowdown(nowMillis));
+    assertTrue(meter.needsMeasurement(nowMillis));
+    assertEquals(5, meter.getSlowdown(nowMillis + 10_000));
+  }
+
+  @Test
+  void onePauseIsDismissed() {
+    recordScans(1, 2_500, 50, 50);
+    meter.recordCoreShare(1, nowMillis);
+    assertEquals(0, meter.getSlowdown(nowMillis));
+  }
+
+  @Test
+  void verySlowProcessorIsNotDismissed() {
+    recordScans(5, 2_000, 100, 100);
+    meter.recordCoreShare(1, nowMillis);
+    assertEquals(20, meter.getSlowdown(nowMillis));
+  }
+
   private void recordScans(
       int count, long actualMillis, long minExpectedMillis, long maxExpectedMillis) {
     for (int index = 0; index < count; index++) {

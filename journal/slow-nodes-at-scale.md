@@ -1,0 +1,37 @@
+# The leader measures slow nodes
+
+## Problem
+
+On 200 one-core compute machines, one link of 10 Mbit/s made the day's p95 3.6 times as long, for minutes ([K15](bugs/bug-K15-sick-nodes.md)). Meanwhile the
+[comparison of scan times](slow-nodes.md) avoided a third of the healthy nodes ([K930](bugs/bug-K930-healthy-nodes-evicted-as-slow.md)). A slow link does not lengthen scans, and the
+echo of `BandwidthProbe` fires only under 2 Mbit/s, so nothing saw the node.
+
+The limit is the lost capacity: 0.5% for one node of 200, and 2.5% for five. The queries in flight when the fault starts also pay for its detection, once.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Compare each node's progress in queries with its peers' | Rejected. It is what scan times do, and they were wrong for a third of 200 machines. Read times would be worse: they are mostly disk queues, and differ by region. A node that gets no work also shows no progress, so queries must pay for its probation |
+| Repeat overdue merges and slices, without a verdict | Rejected by argument. A partial on the slow node has to cross its link or be redone, and every query finds that out again |
+| A higher limit for the echo | Rejected by argument. A healthy link that is full fails it, as does a cluster whose links are all slow |
+| **Measure the capacity that the node can get, and compare it with two peers** | Chosen |
+
+## Design
+
+1. `SlownessSymptoms` reports a heartbeat that is 40 ms late, a slow transfer or slow scans. The node's own use of 15% of a core and 3 MB/s clears the first two.
+2. `SlowNodeMonitor` has such a node run `CapacityProbe`. That adds load, and reads the process's CPU time and the kernel's byte counters. Work and probe count alike,
+   so being busy is no evidence. A healthy node ends after 60 ms of CPU time and 1 MiB.
+3. If the better of two windows of 0.3 s is insufficient, the node and two peers measure at once. The verdict needs both peers to get four times as much.
+4. The verdict joins the leader's degraded nodes, which already get no driver, grant or relay unless nothing else fits. Drivers move, plans leave the node out but keep its
+   regions, and running queries evict it once a redo's time has passed.
+5. The same measurement ends the verdict, so no query is a trial.
+
+Inconclusive comparisons back off for the node and the cluster, because a cluster of equally slow nodes has no capacity to spare for them.
+
+## What failed
+
+- **The peers with the next ids.** With five slow nodes, one had another as its peer, and its verdict came 3 to 4 s after the others'. Peers now have no symptom and no pending check.
+- **Moving the driver was not enough.** The query of `test_slow_link.py` ended 8.6 s after the move. The replaced sessions' calls to the slow node still held their buffers, and only an
+  eviction cancels those. A new session now adopts the calls, and its driver abandons the slow nodes: 0.5 and 0.6 s, in two runs.
+- **Up to 16 checks at once** measured a cluster of 12 equally slow nodes 264 times in 10 simulated minutes. After four inconclusive checks only one runs at a time.
