@@ -30,6 +30,7 @@ final class UploadDecision {
   private final CompletableFuture<TileAcknowledgement> result = new CompletableFuture<>();
   private volatile CommitUploadRequest request;
   private volatile CompletableFuture<?> comparisons = CompletableFuture.completedFuture(null);
+  private volatile boolean hasLease;
   private volatile String waitReason = "it is being committed";
 
   UploadDecision(
@@ -59,6 +60,7 @@ final class UploadDecision {
   }
 
   private void handleReply(TileAcknowledgement reply) {
+    hasLease = reply.getHasLease();
     if (result.isDone()) {
       // The request that crossed the abandonment can have made the upload pending again.
       sendRenewal(/* isAbandoned= */ true);
@@ -130,8 +132,11 @@ final class UploadDecision {
     return null;
   }
 
-  /** A failure only lets the lease expire. A leader of 0.6.0 has no leases. */
+  /** A failure only lets the lease expire. */
   private void sendRenewal(boolean isAbandoned) {
+    if (!hasLease) {
+      return;
+    }
     RenewUploadRequest renewal =
         RenewUploadRequest.newBuilder()
             .setBlobId(request.getBlobId())

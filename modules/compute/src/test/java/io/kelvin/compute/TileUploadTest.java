@@ -397,7 +397,7 @@ class TileUploadTest {
     if (maxUnfinishedCount < awaitedUnfinishedCount) {
       return new CompletableFuture<TileAcknowledgement>()
           .completeOnTimeout(
-              TileAcknowledgement.newBuilder().setAwaitedTileId("earlier").build(),
+              TileAcknowledgement.newBuilder().setAwaitedTileId("earlier").setHasLease(true).build(),
               20,
               TimeUnit.MILLISECONDS);
     }

@@ -380,7 +380,7 @@ public final class TileIngest {
     if (!request.getAcceptsAwaitedTileId()) {
       throw new KelvinException(ErrorCode.UNAVAILABLE, UploadBacklog.DUPLICATE_CHECK_MESSAGE);
     }
-    return TileAcknowledgement.newBuilder().setAwaitedTileId(awaitedTileId).build();
+    return TileAcknowledgement.newBuilder().setAwaitedTileId(awaitedTileId).setHasLease(true).build();
   }
 
   private List<String> listReadableAddresses(CommitTile commit) {
@@ -392,7 +392,7 @@ public final class TileIngest {
 
   private TileAcknowledgement requireComparisons(
       CommitUploadRequest request, List<CompareTilesRequest> comparisons) {
-    TileAcknowledgement.Builder reply = TileAcknowledgement.newBuilder();
+    TileAcknowledgement.Builder reply = TileAcknowledgement.newBuilder().setHasLease(true);
     for (CompareTilesRequest comparison : comparisons) {
       CompareTilesRequest.Builder located =
           DuplicateScan.locateTiles(term, replicaSets, comparison);
