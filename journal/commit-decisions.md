@@ -29,6 +29,8 @@ If one is not, the leader decides again. A rejection is not logged, and is confi
 `ReleasedCommands` replays the old entries. It shares `Units`, `Sources` and the indexes with the new rules, since a frozen copy would be a
 thousand lines. `ReleasedLogTest` pins them instead: 48,000 pseudorandom entries, of which 18,590 take a version, with a digest from the code of 4cb9b28.
 
+Since K843, possible duplicates are [ordered as pending uploads](pending-uploads.md) instead, and only two replacements still wait for each other's entries.
+
 ## Queries have the same trap
 
 `AcceptQuery` is judged at replay too, so making a query of mixed legacy units invalid there would have dropped accepted queries and their

@@ -1,7 +1,7 @@
-# K843: an upload is not committed while overlapping files keep arriving (open)
+# K843: an upload was not committed while overlapping files kept arriving
 
 - **Found by** an independent tester (a model).
-- **How it shows.** Beside a feed of 5 station files a second, a global file was not committed after 5 minutes, against 62 s without the feed.
-- **Cause.** Each round of comparisons ranks the candidates again, the newest first, and the rounds have no bound.
-- **Proposed fix.** Fix the candidates at the first decision, and let later uploads compare themselves with the pending tile.
-- **Test.** `KnownCatalogBugsTest.uploadIsDecidedWhileOverlappingTilesArrive` is expected to fail.
+- **How it showed.** Beside a feed of 5 station files a second, a global file was not committed after 5 minutes, against 62 s without the feed. The client gave no reason.
+- **Cause.** Each round of comparisons ranked the candidates again, the newest first, and the rounds had no bound.
+- **Fix.** The first decision [fixes the candidates](../pending-uploads.md), and later uploads compare themselves with the pending one. The client asks the relay why it waits, and prints that.
+- **Tests.** `ConcurrentUploadTest`, and `SlowUploadTest.uploadInTheDuplicateCheckReportsItsReason`.
