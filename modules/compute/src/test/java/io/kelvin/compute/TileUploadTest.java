@@ -397,7 +397,10 @@ class TileUploadTest {
     if (maxUnfinishedCount < awaitedUnfinishedCount) {
       return new CompletableFuture<TileAcknowledgement>()
           .completeOnTimeout(
-              TileAcknowledgement.newBuilder().setAwaitedTileId("earlier").setHasLease(true).build(),
+              TileAcknowledgement.newBuilder()
+                  .setAwaitedTileId("earlier")
+                  .setHasLease(true)
+                  .build(),
               20,
               TimeUnit.MILLISECONDS);
     }

@@ -380,7 +380,10 @@ public final class TileIngest {
     if (!request.getAcceptsAwaitedTileId()) {
       throw new KelvinException(ErrorCode.UNAVAILABLE, UploadBacklog.DUPLICATE_CHECK_MESSAGE);
     }
-    return TileAcknowledgement.newBuilder().setAwaitedTileId(awaitedTileId).setHasLease(true).build();
+    return TileAcknowledgement.newBuilder()
+        .setAwaitedTileId(awaitedTileId)
+        .setHasLease(true)
+        .build();
   }
 
   private List<String> listReadableAddresses(CommitTile commit) {
