@@ -7,23 +7,29 @@ Run it as root in its own namespaces: unshare --mount --net cold_day.py KELVIN W
 
 import argparse
 import hashlib
+import itertools
 import json
 import math
+import multiprocessing
 import shutil
 import signal
 import subprocess
 import sys
+import tempfile
 import time
+from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
 
-from hard_disks import Disk, mount_disk, run_command, throttle_disks
+from day_mix_client import run_query
+from hard_disks import REQUESTS_PER_SECOND, Disk, mount_disk, run_command, throttle_disks
 from harness import Cluster, JsonObject, compute_percentile, hash_result, read_cpu_seconds, read_peak_memory_mib
 
 RELEASE_SECONDS = 10
 HASH_PROCESS_COUNT = 6
+QUERY_TIMEOUT_SECONDS = 900
 BYTE_STATISTICS = {"sent": "bytes_read", "cached": "bytes_cached", "shared": "bytes_shared", "merged": "bytes_merged"}
 
 
@@ -103,6 +109,39 @@ def time_query(cluster: Cluster, disks: list[Disk], query_path: Path, output_pat
     return reply | {"name": query_path.stem, "start": start, "wait": wait, "disk_request_count": request_count}
 
 
+def time_http_query(endpoints: str, token: str, query_path: Path, output_path: Path) -> JsonObject:
+    """Like time_query, but through the Python client, which saves the CPU time of one JVM start per query."""
+    start, query = time.monotonic(), json.loads(query_path.read_text())
+    record = run_query(endpoints, token, query, output_path.parent, QUERY_TIMEOUT_SECONDS, start)
+    if "directory" in record:
+        Path(record.pop("directory")).rename(output_path)
+    return record | {"name": query_path.stem, "start": start, "wait": record.pop("wait_seconds")}
+
+
+def create_user_tokens(cluster: Cluster, user_count: int) -> list[str]:
+    """Return the tokens of user_count users, who are added in the first run that needs them."""
+    path = cluster.directory / "user_tokens.json"
+    tokens: list[str] = json.loads(path.read_text()) if path.exists() else []
+    for index in range(len(tokens), user_count):
+        tokens.append(json.loads(cluster.run_command("user", "add", f"user-{index}"))["token"])
+        path.write_text(json.dumps(tokens))
+    return tokens[:user_count]
+
+
+def start_clients(
+    cluster: Cluster, options: argparse.Namespace, disks: list[Disk], stack: ExitStack
+) -> Callable[[list[Path], list[Path]], list[JsonObject]]:
+    """Return a function that runs query files into output paths, in_flight_count at a time, and returns records."""
+    if not options.http_user_count:
+        threads = stack.enter_context(ThreadPoolExecutor(options.in_flight_count))
+        return lambda *paths: list(threads.map(partial(time_query, cluster, disks), *paths))
+    tokens = create_user_tokens(cluster, options.http_user_count)
+    endpoints = ",".join(json.loads((cluster.directory / "cluster.json").read_text())["endpoints"])
+    processes = stack.enter_context(ProcessPoolExecutor(options.in_flight_count, multiprocessing.get_context("fork")))
+    processes.submit(int).result()  # forks all workers before the timing starts
+    return lambda *paths: list(processes.map(partial(time_http_query, endpoints), itertools.cycle(tokens), *paths))
+
+
 def compute_digest(output_path: Path) -> str:
     return hash_result(output_path)[:16] if output_path.exists() else ""
 
@@ -110,10 +149,13 @@ def compute_digest(output_path: Path) -> str:
 def summarize_records(records: list[JsonObject]) -> JsonObject:
     waits = [record["wait"] for record in records]
     percents = {"p50": 50, "p95": 95, "max": 100}
+    by_reading_count = sorted(records, key=lambda record: record.get("stats", {}).get("reading_count", 0))
+    cheap_waits = [record["wait"] for record in by_reading_count[: math.ceil(len(records) / 2)]]
     return {
         "query_count": len(records),
         "failure_count": waits.count(math.inf),
         **{name: round(compute_percentile(waits, percent), 2) for name, percent in percents.items()},
+        "cheap_half_p95": round(compute_percentile(cheap_waits, 95), 2),
         "digest": hashlib.sha256("".join(record["digest"] for record in records).encode()).hexdigest()[:12],
         **{
             f"{name}_gigabytes": round(sum(record.get("stats", {}).get(key, 0) for record in records) / 1e9, 1)
@@ -127,6 +169,14 @@ def list_scheduled_queries(workload_directory: Path) -> list[Path]:
     return [workload_directory / entry["query_file"] for entry in schedule]
 
 
+def write_uncached_copies(query_paths: list[Path], directory: Path) -> list[Path]:
+    """Return copies of query_paths in directory, with "cache": false."""
+    copies = [directory / path.name for path in query_paths]
+    for path, copy in zip(query_paths, copies, strict=True):
+        copy.write_text(json.dumps(json.loads(path.read_text()) | {"cache": False}))
+    return copies
+
+
 def replay_day(cluster: Cluster, options: argparse.Namespace, disks: list[Disk]) -> JsonObject:
     query_paths = (options.queries or list_scheduled_queries(options.workload_directory))[: options.query_count]
     output_directory = options.work_directory / "results"
@@ -136,12 +186,16 @@ def replay_day(cluster: Cluster, options: argparse.Namespace, disks: list[Disk])
     nodes = cluster.list_nodes()
     if options.link_rate:
         limit_links([node for node in nodes if node["role"] == "storage"], options.link_rate)
-    with ExitStack() as stack, ThreadPoolExecutor(options.in_flight_count) as threads:
+    with ExitStack() as stack:
+        run_queries = start_clients(cluster, options, disks, stack)
+        with tempfile.TemporaryDirectory(dir=options.work_directory) as directory:
+            copies = write_uncached_copies(query_paths[: options.warmup_query_count], Path(directory))
+            run_queries(copies, [path.with_suffix(".zarr") for path in copies])
         if not options.warm:
-            stack.enter_context(throttle_disks(disks))
+            stack.enter_context(throttle_disks(disks, options.disk_requests_per_second))
         initial_counters = [disk.read_counters() for disk in disks]
         initial_cpu_seconds, start = read_cpu_seconds(nodes), time.monotonic()
-        records = list(threads.map(partial(time_query, cluster, disks), query_paths, output_paths))
+        records = run_queries(query_paths, output_paths)
         seconds = time.monotonic() - start
         counters = [disk.read_counters().subtract(first) for disk, first in zip(disks, initial_counters, strict=True)]
     cpu_seconds = read_cpu_seconds(nodes) - initial_cpu_seconds
@@ -172,6 +226,11 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--query-count", type=int, help="run only the first queries; 0 only ingests")
     parser.add_argument("--queries", type=Path, nargs="+", help="query files to run in place of the schedule")
     parser.add_argument("--in-flight-count", type=int, default=12, help="queries that run at once")
+    http_help = "run the queries through the Python client, as this many users in turn; by default as commands"
+    parser.add_argument("--http-user-count", type=int, default=0, help=http_help)
+    parser.add_argument("--disk-requests-per-second", type=int, default=REQUESTS_PER_SECOND, help="each disk's limit")
+    warmup_help = "first run this many queries untimed and without caches, so that the nodes' code is compiled"
+    parser.add_argument("--warmup-query-count", type=int, default=0, help=warmup_help)
     parser.add_argument("--cache-share", type=float, help="sets node.cache_bytes: all caches over the input's bytes")
     parser.add_argument("--compact", action="store_true", help="compact the work directory's tiles first, for good")
     parser.add_argument("--warm", action="store_true", help="leave the disks and their page cache unlimited")
