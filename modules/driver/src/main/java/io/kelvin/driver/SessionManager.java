@@ -136,6 +136,7 @@ final class SessionManager {
             .setGenerationId(scope.generationId)
             .setShape(planner.getDecomposition().shape().toBuilder().clearRegions())
             .setReadingsPerCore(planner.getReadingsPerCore())
+            .setScannedReadingsPerCore(planner.getScannedReadingsPerCore())
             .setCostPerReading(planner.getModel().costPerReading())
             .addSliceStarts(0);
     planner

@@ -124,7 +124,7 @@ final class DriverChannel {
         AttemptReport.Builder report = createReport(command.getRunTask().getAttemptId());
         unfinishedTaskCount++;
         long deadlineMillis =
-            deadlines.assignDeadline(session.createDeadlineMillis(), unfinishedTaskCount);
+            deadlines.assignDeadline(session.createRegularDeadlineMillis(), unfinishedTaskCount);
 
         sendWhenDone(
             new TaskRun(

@@ -7,6 +7,7 @@ import io.kelvin.executor.finish.StateTransfer;
 import io.kelvin.executor.partial.AccumulatorPool;
 import io.kelvin.executor.partial.PartialTable;
 import io.kelvin.executor.partial.QueryLayout;
+import io.kelvin.executor.schedule.OverloadOrder;
 import io.kelvin.executor.schedule.QueryPriority;
 import io.kelvin.executor.schedule.TaskScheduler;
 import io.kelvin.executor.session.ExecutorContext;
@@ -54,6 +55,7 @@ public final class QueryExecutor {
   private final AccumulatorPool accumulatorPool;
   private final Contributions contributions;
   private final TaskScheduler<TaskRun> scheduler;
+  private final OverloadOrder overloadOrder = new OverloadOrder();
   private final Map<Long, DriverChannel> channels = new LinkedHashMap<>();
 
   /** By query, the latest session that has ended. A delayed request must not open it again. */
@@ -150,6 +152,7 @@ public final class QueryExecutor {
       recordEndedSession(queryId, channel.session.getId());
       channel.close();
       channel.session.partials.close();
+      updateOverloadOrder();
     }
   }
 
@@ -249,6 +252,7 @@ public final class QueryExecutor {
       channel.session.adoptPeerCalls(adopted.session);
     }
     channels.put(queryId, channel);
+    updateOverloadOrder();
     hasServedQuery = true;
     scheduleLeaseCheck(queryId, request.getSessionId());
     return CompletableFuture.completedFuture(channel.openResponse);
@@ -281,7 +285,28 @@ public final class QueryExecutor {
             .filter(other -> other.isOpen() && other.request.getSpec().getUser().equals(user))
             .mapToDouble(other -> other.request.getReadingsPerCore())
             .toArray();
-    return QueryPriority.chooseBeside(user, size, otherSizes);
+    double scanSize =
+        request.hasScannedReadingsPerCore() ? request.getScannedReadingsPerCore() : size;
+    return QueryPriority.chooseBeside(user, size, otherSizes)
+        .withOverloadOffset(() -> overloadOrder.getOffsetMillis(scanSize));
+  }
+
+  /**
+   * The first queries of a burst have sent their reads before it shows. After an overload, reads
+   * keep their deadlines, because the backlog is then short.
+   */
+  private void updateOverloadOrder() {
+    if (overloadOrder.updateQueryCount(channels.size())) {
+      scheduler.submitBatch(
+          () -> {
+            List<TaskRun> runs = scheduler.streamWaitingTasks().toList().reversed();
+            scheduler.removeWaitingTasks(_ -> true);
+            if (overloadOrder.isOverloaded()) {
+              scheduler.requeueReadingJobs();
+            }
+            runs.forEach(TaskRun::requeue);
+          });
+    }
   }
 
   /** Returns where the largest other query of the dataset is scanning, or 0. */

@@ -7,6 +7,7 @@ import io.kelvin.protocol.MemoryBudget;
 import io.kelvin.protocol.proto.Member;
 import io.kelvin.protocol.proto.PlanShape;
 import io.kelvin.protocol.proto.QueryObservation;
+import io.kelvin.protocol.proto.TaskKind;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,6 +19,12 @@ public final class Planner {
   // Fetching this many bytes takes about as long as computing this many units of cost.
   private static final double TYPICAL_BYTES_PER_READING = 4;
   private static final double TYPICAL_COST_PER_READING = 200;
+
+  /** The disks' time for a small query is mostly seeks, so only very costly readings count more. */
+  private static final double MAX_IGNORED_READING_WEIGHT = 3;
+
+  /** Finishing takes only CPU time, of which an overloaded cluster has more than of disk time. */
+  private static final double FINISHING_WEIGHT = 1.0 / 8;
 
   /**
    * On an idle cluster, tasks of sections must be this much faster than those of tile units, since
@@ -162,15 +169,37 @@ public final class Planner {
 
   /** Returns the query's size, which unlike its predicted time does not depend on the load. */
   public double getReadingsPerCore() {
-    double readingWeight =
-        Math.max(
-            model.storedBytesPerReading() / TYPICAL_BYTES_PER_READING,
-            model.costPerReading() / TYPICAL_COST_PER_READING);
+    double readingWeight = getReadingWeight();
     double work =
         best.decomposition.slices().stream()
             .mapToDouble(slice -> slice.readingCount() * readingWeight + slice.getFinishingWork())
             .sum();
     return work / cluster.getCoreCount();
+  }
+
+  /**
+   * Like {@link #getReadingsPerCore}, but by the readings that the tasks scan. For a small box,
+   * those are many times the readings in its slices.
+   */
+  public double getScannedReadingsPerCore() {
+    Decomposition decomposition = best.decomposition;
+    double readingCount =
+        decomposition.tasks().stream()
+            .filter(task -> task.kind() != TaskKind.TASK_KIND_KEPT)
+            .mapToDouble(Task::readingCount)
+            .sum();
+    double readingWeight = Math.max(1, getReadingWeight() / MAX_IGNORED_READING_WEIGHT);
+    double finishingWork =
+        decomposition.slices().stream().mapToDouble(Slice::getFinishingWork).sum();
+    return (readingCount * decomposition.sections().getScale() * readingWeight
+            + FINISHING_WEIGHT * finishingWork)
+        / cluster.getCoreCount();
+  }
+
+  private double getReadingWeight() {
+    return Math.max(
+        model.storedBytesPerReading() / TYPICAL_BYTES_PER_READING,
+        model.costPerReading() / TYPICAL_COST_PER_READING);
   }
 
   /** Returns the chosen plan and the candidates of the search as a JSON object. */

@@ -1,6 +1,7 @@
 package io.kelvin.executor.schedule;
 
 import java.util.Arrays;
+import java.util.function.LongSupplier;
 
 /**
  * How far a query's work yields to that of smaller queries. Each queue of a node is ordered by
@@ -12,8 +13,13 @@ import java.util.Arrays;
  * @param readingsPerCore the work on all nodes over all cores, so that every node ranks alike
  * @param burstReadingsPerCore the size that decides whether the query is small; infinite if it is
  *     part of a batch, whose queries run in order of arrival
+ * @param overloadOffsetMillis gives the query's current offset in the node's {@link OverloadOrder}
  */
-public record QueryPriority(String user, double readingsPerCore, double burstReadingsPerCore) {
+public record QueryPriority(
+    String user,
+    double readingsPerCore,
+    double burstReadingsPerCore,
+    LongSupplier overloadOffsetMillis) {
   /** A query is small well below this size, which is less than a task per core. */
   private static final double SMALL_READINGS_PER_CORE = 1 << 18;
 
@@ -33,7 +39,7 @@ public record QueryPriority(String user, double readingsPerCore, double burstRea
   private static final long MAX_BACKDATING_MILLIS = 12_000;
 
   public QueryPriority(String user, double readingsPerCore) {
-    this(user, readingsPerCore, readingsPerCore);
+    this(user, readingsPerCore, readingsPerCore, () -> 0);
   }
 
   /**
@@ -46,7 +52,20 @@ public record QueryPriority(String user, double readingsPerCore, double burstRea
         otherSizes.length >= MIN_BATCH_QUERY_COUNT
             ? Double.POSITIVE_INFINITY
             : size + Arrays.stream(otherSizes).filter(other -> other <= 2 * size).sum();
-    return new QueryPriority(user, size, burstSize);
+    return new QueryPriority(user, size, burstSize, () -> 0);
+  }
+
+  public QueryPriority withOverloadOffset(LongSupplier offsetMillis) {
+    return new QueryPriority(user, readingsPerCore, burstReadingsPerCore, offsetMillis);
+  }
+
+  /**
+   * Returns whether the node is overloaded and this query is over twice the size of {@code other}.
+   * Its tasks then join no job of {@code other}, whose deadline their own reads would get.
+   */
+  public boolean yieldsTo(QueryPriority other) {
+    return overloadOffsetMillis.getAsLong() - other.overloadOffsetMillis.getAsLong()
+        > OverloadOrder.OFFSET_MILLIS_PER_DOUBLING;
   }
 
   public long getDeferralMillis() {
@@ -64,5 +83,16 @@ public record QueryPriority(String user, double readingsPerCore, double burstRea
    */
   public long getDeadlineMillis(long startMillis, long arrivalMillis) {
     return Math.max(startMillis, arrivalMillis - MAX_BACKDATING_MILLIS) + getDeferralMillis();
+  }
+
+  /**
+   * Adds the current overload offset to a result of {@link #getDeadlineMillis}. A positive offset
+   * counts from {@code startMillis}, so a query yields for it once, and not again with each task.
+   */
+  public long addOverloadOffset(long startMillis, long deadlineMillis) {
+    long offsetMillis = overloadOffsetMillis.getAsLong();
+    return offsetMillis <= 0
+        ? deadlineMillis + offsetMillis
+        : Math.max(deadlineMillis, getDeadlineMillis(startMillis, startMillis) + offsetMillis);
   }
 }

@@ -51,6 +51,9 @@ public final class TaskScheduler<T extends TaskScheduler.Task<T>> {
      * @param onCached is called once they would gain nothing from waiting longer
      */
     CompletableFuture<?> run(Supplier<List<T>> followers, Runnable onCached);
+
+    /** If the job waits for reads, withdraws them, and submits its tasks again. */
+    default void requeueIfReading() {}
   }
 
   private final class WaitingTask {
@@ -157,6 +160,11 @@ public final class TaskScheduler<T extends TaskScheduler.Task<T>> {
   public void removeWaitingTasks(Predicate<T> filter) {
     waitingTasks.forEach(waiting -> waiting.isWaiting = !filter.test(waiting.task));
     waitingTasks.removeIf(waiting -> !waiting.isWaiting);
+  }
+
+  /** Has the jobs that wait for reads start again, so that those get the tasks' new deadlines. */
+  public void requeueReadingJobs() {
+    List.copyOf(runningJobs).forEach(running -> running.job.requeueIfReading());
   }
 
   /** Runs {@code submissions}, and only then forms jobs, so that all of their tasks can join. */

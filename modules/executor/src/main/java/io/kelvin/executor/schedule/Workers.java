@@ -13,8 +13,8 @@ import java.util.function.Supplier;
  * Runs CPU-bound jobs by earliest deadline, and completes their futures on the event loop.
  *
  * <p>A job's deadline grows with the size of its query, so short queries overtake long ones. It
- * stays within a fraction of a second, because a queued job holds a task slot or a buffer that a
- * short query may need. The queues of those resources decide the order of queries.
+ * stays within a second, or a few in an overload, because a queued job holds a task slot or a
+ * buffer that a short query may need. The queues of those resources decide the order of queries.
  *
  * <p>A shared scan can take a thread for seconds, so the jobs of a user who is behind in {@link
  * UserShares} have threads of their own.
@@ -103,9 +103,9 @@ public final class Workers {
     }
     CompletableFuture<T> future = new CompletableFuture<>();
     pendingJobCount++;
+    long queryMillis = priority.getDeferralMillis() + priority.overloadOffsetMillis().getAsLong();
     long deadlineMillis =
-        loop.getMillis()
-            + (long) (deferralMillis + DEFERRAL_SCALE * (double) priority.getDeferralMillis());
+        loop.getMillis() + (long) (deferralMillis + DEFERRAL_SCALE * (double) queryMillis);
     Lane lane = shares.isBehind(priority.user()) ? promotedLane : regularLane;
     shares.recordStart(priority.user());
     lane.addJob(

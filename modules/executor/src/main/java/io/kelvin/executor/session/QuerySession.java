@@ -145,7 +145,16 @@ public final class QuerySession {
 
   /** Returns the deadline of work that arrives now. */
   public long createDeadlineMillis() {
+    return addOverloadOffset(createRegularDeadlineMillis());
+  }
+
+  /** Like {@link #createDeadlineMillis}, but without the overload offset, which can change. */
+  public long createRegularDeadlineMillis() {
     return priority.getDeadlineMillis(startMillis, resources.context().loop().getMillis());
+  }
+
+  public long addOverloadOffset(long regularDeadlineMillis) {
+    return priority.addOverloadOffset(startMillis, regularDeadlineMillis);
   }
 
   /** Returns the deadline of a request for buffers that arrives now, with the user's share. */

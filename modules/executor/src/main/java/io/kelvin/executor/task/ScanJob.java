@@ -13,6 +13,7 @@ import io.kelvin.protocol.proto.WorkStats;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -35,6 +36,11 @@ public final class ScanJob implements TaskScheduler.Job<TaskRun> {
   private final List<TaskInput> inputs = new ArrayList<>();
 
   private Runnable onCached = () -> {};
+
+  /** The latest read of column chunks. */
+  private CompletableFuture<?> columnRead = CompletableFuture.completedFuture(null);
+
+  private boolean isRequeued;
 
   /** Completes when the job needs its scheduler slot no more. */
   private final CompletableFuture<Boolean> slot = new CompletableFuture<>();
@@ -80,6 +86,14 @@ public final class ScanJob implements TaskScheduler.Job<TaskRun> {
               endReading();
             });
     return slot;
+  }
+
+  @Override
+  public void requeueIfReading() {
+    if (!columnRead.isDone()) {
+      isRequeued = true;
+      lease.cancelReads();
+    }
   }
 
   private static UpcomingReads describeReads(List<TaskRun> tasks) {
@@ -133,21 +147,26 @@ public final class ScanJob implements TaskScheduler.Job<TaskRun> {
     if (bufferBytes <= resources.chunkSource().getPrefetchBytes()) {
       checkAnyOpen();
       prefetch = lease.prefetchColumns(selection);
+      columnRead = prefetch;
       // A follower's requests now join this job's in the disks' queues.
       onCached.run();
     }
     return prefetch
         .thenCompose(
             _ ->
-                resources
-                    .taskPool()
-                    .runWithBytes(
-                        firstRun.getDeadlineMillis(),
-                        bufferBytes,
-                        () -> {
-                          checkAnyOpen();
-                          return lease.readColumns(selection).thenCompose(this::scanInputs);
-                        }))
+                isRequeued
+                    ? CompletableFuture.failedFuture(new CancellationException())
+                    : resources
+                        .taskPool()
+                        .runWithBytes(
+                            firstRun.getDeadlineMillis(),
+                            bufferBytes,
+                            () -> {
+                              checkAnyOpen();
+                              CompletableFuture<ColumnChunks> read = lease.readColumns(selection);
+                              columnRead = read;
+                              return read.thenCompose(this::scanInputs);
+                            }))
         .thenApply(_ -> true);
   }
 
@@ -183,6 +202,8 @@ public final class ScanJob implements TaskScheduler.Job<TaskRun> {
    * query's partials while they wait for another's, and deadlock.
    */
   private CompletableFuture<Void> scanInputs(ColumnChunks columns) {
+    // The cache can complete a read whose withdrawal came too late.
+    isRequeued = false;
     recordReads();
     runs.forEach(run -> resources.speedMeter().recordReads(run.stats));
     List<TaskScan> readyScans = new ArrayList<>();
@@ -265,7 +286,10 @@ public final class ScanJob implements TaskScheduler.Job<TaskRun> {
 
   /** The failure of a shared job may concern only some of its tasks, so each is tried alone. */
   private void failRuns(Throwable failure) {
-    if (failure.getCause() instanceof DenseBucketsException) {
+    if (isRequeued) {
+      recordReads();
+      runs.forEach(TaskRun::requeue);
+    } else if (failure.getCause() instanceof DenseBucketsException) {
       runs.forEach(run -> run.session.hasDenseBuckets = true);
       enqueueSeparately();
     } else if (runs.size() == 1) {

@@ -107,9 +107,14 @@ public final class TaskRun implements TaskScheduler.Task<TaskRun> {
   void enqueue(boolean mayShare) {
     if (session.isOpen()) {
       this.mayShare = mayShare;
-      deadlineMillis = regularDeadlineMillis;
+      deadlineMillis = session.addOverloadOffset(regularDeadlineMillis);
       scheduler.submitTask(this);
     }
+  }
+
+  /** Waits for a job again, with the current overload offset. The task must not be waiting. */
+  public void requeue() {
+    enqueue(mayShare);
   }
 
   /** Ends the attempt, which the caller has removed from the scheduler's waiting tasks. */
@@ -142,14 +147,14 @@ public final class TaskRun implements TaskScheduler.Task<TaskRun> {
 
   @Override
   public void promote() {
-    deadlineMillis = regularDeadlineMillis - UserShares.PROMOTION_MILLIS;
+    deadlineMillis -= UserShares.PROMOTION_MILLIS;
   }
 
   @Override
   @SuppressWarnings("ReferenceEquality")
   public boolean canJoin(List<TaskRun> job, boolean isBatching) {
     TaskRun first = job.getFirst();
-    if (!mayShareWith(first)) {
+    if (!mayShareWith(first) || session.priority.yieldsTo(first.session.priority)) {
       return false;
     }
     long inputBytes = command.getInputBytes();

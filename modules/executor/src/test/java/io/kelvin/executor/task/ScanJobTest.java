@@ -91,6 +91,28 @@ class ScanJobTest {
   }
 
   @Test
+  void jobThatIsRequeuedAtAnyMomentScansEachReadingOnce() {
+    int requeuedCount = 0;
+    for (int delayMillis = 0; delayMillis < 40; delayMillis++) {
+      List<TaskRun> runs = List.of(createRun(1, ""), createRun(2, ""));
+      List<CompletableFuture<?>> ends = new ArrayList<>();
+      scheduler.submitBatch(() -> runs.forEach(run -> ends.add(run.run())));
+      clock.runFor(delayMillis);
+      List<TaskRun> waitingRuns = new ArrayList<>();
+      scheduler.submitBatch(
+          () -> {
+            scheduler.requeueReadingJobs();
+            scheduler.streamWaitingTasks().forEach(waitingRuns::add);
+          });
+      requeuedCount += waitingRuns.size();
+      clock.runFor(1_000);
+      ends.forEach(end -> assertEquals(CompletableFuture.State.SUCCESS, end.state()));
+      runs.forEach(run -> assertEquals(FakeStorage.READING_COUNT, run.stats.getReadingsScanned()));
+    }
+    assertTrue(requeuedCount > 0);
+  }
+
+  @Test
   void tasksWhoseContributionsExceedThePoolTogetherRunAlone() {
     network
         .connect("holder", clock)
