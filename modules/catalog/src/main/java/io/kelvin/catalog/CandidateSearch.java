@@ -2,6 +2,7 @@ package io.kelvin.catalog;
 
 import io.kelvin.catalog.Dataset.NumberedBlock;
 import io.kelvin.core.Bounds;
+import io.kelvin.core.ReadingSketch.Relation;
 import io.kelvin.protocol.proto.CommitTile;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -12,30 +13,47 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 
 /** Finds the live tiles of a dataset that may be duplicates of a tile, in order of version. */
 record CandidateSearch(TileTable tiles, Dataset dataset, DuplicateJudge judge) {
   /**
-   * Of the tiles that merely overlap, only this many are read, those with the most similar bounds.
+   * Once this many tiles that merely overlap are read, those that {@link #isExcludable} are not.
    * Otherwise n files of one region and day would need n * n / 2 comparisons.
    */
   static final int MAX_OVERLAPPING_COUNT = 32;
 
   /**
-   * Of the tiles that a coordinate tells from an upload, and that are no subset or superset of it,
-   * only this many are read. Otherwise each forecast would be compared with all its earlier runs.
+   * Of the tiles that a coordinate tells from an upload, as another forecast or over most of its
+   * bounds, and that are no subset or superset of it, only this many are read. Otherwise each
+   * forecast would be compared with all its earlier runs.
    */
   private static final int MAX_SHIFTED_COUNT = 4;
 
-  /** Bounds the records that one search decodes on the event loop. */
+  /** Bounds the records, excludable and other, that one search decodes on the event loop. */
   private static final int MAX_DECODED_COUNT = 1024;
 
-  private record RankedTile(boolean isMajorOverlap, double similarity, Tile tile) {}
+  private record RankedTile(
+      boolean isMajorOverlap, double similarity, Relation relation, Tile tile) {
+    boolean isExcludable() {
+      return CandidateSearch.isExcludable(isMajorOverlap, relation);
+    }
+  }
 
   private static final Comparator<RankedTile> SIMILARITY_ORDER =
       Comparator.comparing(RankedTile::isMajorOverlap)
           .thenComparingDouble(RankedTile::similarity)
           .thenComparingLong(ranked -> ranked.tile().getVersion());
+
+  private static final Comparator<RankedTile> LIKELIHOOD_ORDER =
+      Comparator.comparing(RankedTile::relation).thenComparing(SIMILARITY_ORDER);
+
+  /**
+   * A sketch misses a common edge, which is likely and cheap to find where the bounds just touch.
+   */
+  static boolean isExcludable(boolean isMajorOverlap, Relation relation) {
+    return isMajorOverlap && relation == Relation.DISJOINT;
+  }
 
   /** Returns only tiles up to {@code lastVersion}. */
   List<TileProfile> findForUpload(TileProfile upload, CommitTile commit, long lastVersion) {
@@ -47,8 +65,7 @@ record CandidateSearch(TileTable tiles, Dataset dataset, DuplicateJudge judge) {
             .findTiles(
                 isIncluded -> findIndexed(upload, commit, isEligible.and(isIncluded)),
                 MAX_OVERLAPPING_COUNT);
-    return selectCandidates(
-        upload, found, findOverlapping(upload.getSearchBounds(), lastVersion + 1, filter));
+    return selectCandidates(upload, found, findOverlapping(upload, lastVersion + 1, filter));
   }
 
   /** Returns only tiles with a lower version than {@code tile}. */
@@ -57,7 +74,7 @@ record CandidateSearch(TileTable tiles, Dataset dataset, DuplicateJudge judge) {
     LevelFilter filter = createFilter(tile);
     List<Tile> found = findByPositions(tile, filter::includesHandle);
     found.removeIf(other -> other.getVersion() >= version);
-    return selectCandidates(tile, found, findOverlapping(tile.getSearchBounds(), version, filter));
+    return selectCandidates(tile, found, findOverlapping(tile, version, filter));
   }
 
   /** Returns the tiles up to {@code lastVersion} that may have the positions of {@code tile}. */
@@ -65,6 +82,19 @@ record CandidateSearch(TileTable tiles, Dataset dataset, DuplicateJudge judge) {
     List<Tile> found = findByPositions(tile, createFilter(tile)::includesHandle);
     found.removeIf(other -> other.getVersion() > lastVersion);
     return selectCandidates(tile, found, List.of());
+  }
+
+  /**
+   * Returns the similarity that a further excludable tile needs to be among those that are read for
+   * {@code upload}. It counts only excludable tiles up to {@code lastVersion}, and decodes none.
+   */
+  double findMinSimilarity(TileProfile upload, long lastVersion) {
+    return findOverlapping(upload, lastVersion + 1, createFilter(upload)).stream()
+        .filter(RankedTile::isExcludable)
+        .skip(MAX_OVERLAPPING_COUNT - 1)
+        .mapToDouble(RankedTile::similarity)
+        .findFirst()
+        .orElse(0);
   }
 
   private LevelFilter createFilter(TileProfile tile) {
@@ -91,8 +121,10 @@ record CandidateSearch(TileTable tiles, Dataset dataset, DuplicateJudge judge) {
   }
 
   /** Returns the tiles below {@code endVersion}, the most similar first. */
-  private List<Tile> findOverlapping(Bounds bounds, long endVersion, LevelFilter filter) {
-    Queue<RankedTile> mostSimilar = new PriorityQueue<>(SIMILARITY_ORDER);
+  private List<RankedTile> findOverlapping(TileProfile tile, long endVersion, LevelFilter filter) {
+    Bounds bounds = tile.getSearchBounds();
+    Queue<RankedTile> excludableTiles = new PriorityQueue<>(SIMILARITY_ORDER);
+    Queue<RankedTile> otherTiles = new PriorityQueue<>(LIKELIHOOD_ORDER);
     for (NumberedBlock owner : dataset.blocks().headMap(endVersion).values()) {
       owner
           .block()
@@ -102,22 +134,29 @@ record CandidateSearch(TileTable tiles, Dataset dataset, DuplicateJudge judge) {
               (other, row) -> {
                 if (owner.block().getVersion(row) < endVersion
                     && Overlap.intersects(bounds, other)) {
-                  mostSimilar.add(
+                  RankedTile ranked =
                       new RankedTile(
                           Overlap.isMajor(bounds, other),
                           Overlap.computeSimilarity(bounds, other),
-                          new Tile(owner, row)));
-                  if (mostSimilar.size() > MAX_DECODED_COUNT) {
-                    mostSimilar.remove();
+                          tiles
+                              .getSketches()
+                              .compareTiles(tile.getBlobId(), owner.block().getBlobId(row)),
+                          new Tile(owner, row));
+                  Queue<RankedTile> queue = ranked.isExcludable() ? excludableTiles : otherTiles;
+                  queue.add(ranked);
+                  if (queue.size() > MAX_DECODED_COUNT) {
+                    queue.remove();
                   }
                 }
               });
     }
-    return mostSimilar.stream().sorted(SIMILARITY_ORDER.reversed()).map(RankedTile::tile).toList();
+    return Stream.concat(excludableTiles.stream(), otherTiles.stream())
+        .sorted(SIMILARITY_ORDER.reversed())
+        .toList();
   }
 
   private List<TileProfile> selectCandidates(
-      TileProfile tile, List<Tile> indexedTiles, List<Tile> overlappingTiles) {
+      TileProfile tile, List<Tile> indexedTiles, List<RankedTile> overlappingTiles) {
     Map<Long, TileProfile> candidatesByVersion = new TreeMap<>();
     for (Tile other : indexedTiles) {
       findCandidate(tile, other, candidatesByVersion)
@@ -134,8 +173,9 @@ record CandidateSearch(TileTable tiles, Dataset dataset, DuplicateJudge judge) {
         .forEach(candidatesByVersion::remove);
     int maxCount = candidatesByVersion.size() + MAX_OVERLAPPING_COUNT;
     List<TileProfile> shiftedTiles = new ArrayList<>();
-    for (Tile other : overlappingTiles) {
-      if (candidatesByVersion.size() < maxCount) {
+    for (RankedTile ranked : overlappingTiles) {
+      Tile other = ranked.tile();
+      if (candidatesByVersion.size() < maxCount || !ranked.isExcludable()) {
         findCandidate(tile, other, candidatesByVersion)
             .ifPresent(
                 profile -> {
@@ -156,6 +196,7 @@ record CandidateSearch(TileTable tiles, Dataset dataset, DuplicateJudge judge) {
   private boolean isShiftedRun(TileProfile tile, TileProfile other) {
     return (!tile.mayCoincide(other)
             || tile.record().getReadingCount() == other.record().getReadingCount())
+        && (tile.isOtherForecast(other) || Overlap.isMajor(tile.bounds(), other.bounds()))
         && judge.areSelectable(tile, other);
   }
 

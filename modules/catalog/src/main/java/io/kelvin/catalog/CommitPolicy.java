@@ -54,6 +54,11 @@ public final class CommitPolicy {
     this.checks = checks;
   }
 
+  /** Keeps the sketch of an upload for later decisions. It is no part of the catalog's state. */
+  public void cacheSketch(long blobId, List<Integer> sketchKeys) {
+    tiles.getSketches().addSketch(blobId, sketchKeys);
+  }
+
   /** Decides on an upload that is the only pending one, and is compared with all live tiles. */
   CommitDecision decideCommit(CommitTile commit, List<TileComparison> comparisons) {
     return decideCommit(
@@ -90,8 +95,9 @@ public final class CommitPolicy {
       TileProfile upload = TileProfile.ofUpload(commit, bounds);
       Set<String> auxiliaryNames = Set.copyOf(commit.getMetadata().getAuxiliaryNamesList());
       DuplicateJudge judge =
-          new DuplicateJudge(dataset.summary(), upload, auxiliaryNames, comparisons);
-      PredecessorCheck predecessors = new PredecessorCheck(tiles, judge, upload, pending);
+          new DuplicateJudge(
+              dataset.summary(), tiles.getSketches(), upload, auxiliaryNames, comparisons);
+      PredecessorCheck predecessors = new PredecessorCheck(tiles, dataset, judge, upload, pending);
       rules =
           mayConflict
               ? new DuplicateRules(
@@ -158,7 +164,8 @@ public final class CommitPolicy {
       return new NoDuplicate();
     }
     TileProfile profile = TileProfile.ofTile(tiles, tile);
-    DuplicateJudge judge = new DuplicateJudge(tile.getSummary(), null, Set.of(), comparisons);
+    DuplicateJudge judge =
+        new DuplicateJudge(tile.getSummary(), tiles.getSketches(), null, Set.of(), comparisons);
     DuplicateReport neighbourReport = null;
     for (TileProfile other :
         new CandidateSearch(tiles, tile.owner().dataset(), judge).findEarlier(profile)) {
@@ -169,13 +176,16 @@ public final class CommitPolicy {
             new EarlierDuplicate(
                 other.record(), match, judge.listCommonMeasurements(profile, other).getFirst());
         if (match != DuplicateMatch.REPEATED_READINGS && match != DuplicateMatch.UNREADABLE) {
-          return report;
+          // A tile whose comparison is missing can be an earlier duplicate.
+          return judge.getMissingComparisons().isEmpty()
+              ? report
+              : new MissingComparisons(judge.getMissingComparisons());
         }
         neighbourReport = Objects.requireNonNullElse(neighbourReport, report);
       }
-      if (!judge.getMissingComparisons().isEmpty()) {
-        return new MissingComparisons(judge.getMissingComparisons());
-      }
+    }
+    if (!judge.getMissingComparisons().isEmpty()) {
+      return new MissingComparisons(judge.getMissingComparisons());
     }
     return Objects.requireNonNullElseGet(neighbourReport, NoDuplicate::new);
   }

@@ -3,6 +3,7 @@ package io.kelvin.catalog;
 import io.kelvin.catalog.CoordinateComparator.Relation;
 import io.kelvin.core.GranuleKey;
 import io.kelvin.core.PositionSample;
+import io.kelvin.core.ReadingSketch;
 import io.kelvin.protocol.proto.CompareTilesRequest;
 import io.kelvin.protocol.proto.CompareTilesRequest.Scope;
 import io.kelvin.protocol.proto.TileComparison;
@@ -33,9 +34,13 @@ final class DuplicateJudge {
 
   private record ComparisonKey(long firstBlobId, long secondBlobId, boolean isOfSharedReadings) {}
 
+  /** Bounds the messages of one round, which a relay holds for each undecided upload. */
+  private static final int MAX_REQUEST_COUNT = 256;
+
   private static final double MAJORITY_SHARE = 0.5;
 
   private final DatasetSummary dataset;
+  private final SketchCache sketches;
   private final Set<String> auxiliaryNames;
   private final LevelComparator levels;
   private final Map<ComparisonKey, TileComparison> comparisons = new HashMap<>();
@@ -43,10 +48,13 @@ final class DuplicateJudge {
 
   DuplicateJudge(
       DatasetSummary dataset,
+      SketchCache sketches,
       @Nullable TileProfile upload,
       Set<String> auxiliaryNames,
       List<TileComparison> results) {
     this.dataset = dataset;
+    this.sketches = sketches;
+    sketches.addSketches(results);
     this.auxiliaryNames = auxiliaryNames;
     levels = new LevelComparator(upload, results);
     for (TileComparison result : results) {
@@ -195,6 +203,13 @@ final class DuplicateJudge {
         .filter(match -> match != DuplicateMatch.SAME_INSTRUMENT || areSimultaneous);
   }
 
+  /** Returns whether the tiles can be duplicates without having a position and time in common. */
+  boolean needsFootprints(TileProfile first, TileProfile second) {
+    return first.hasNearSample(second)
+        || first.mayBeNearUnsampled(second)
+        || compareIdentities(first, second).isPresent();
+  }
+
   private static boolean isCovered(TileComparison.Side side) {
     return !side.hasValidPartnerShare() || side.getValidPartnerShare() > MAJORITY_SHARE;
   }
@@ -264,29 +279,32 @@ final class DuplicateJudge {
       TileProfile first, TileProfile second, Scope scope) {
     ComparisonKey key =
         new ComparisonKey(first.getBlobId(), second.getBlobId(), scope != Scope.POSITIONS);
-    if (!comparisons.containsKey(key)) {
+    if (!comparisons.containsKey(key) && missingComparisons.size() < MAX_REQUEST_COUNT) {
       missingComparisons.computeIfAbsent(key, _ -> createRequest(first, second, scope));
     }
     return Optional.ofNullable(comparisons.get(key));
   }
 
   private CompareTilesRequest createRequest(TileProfile first, TileProfile second, Scope scope) {
-    boolean mayBeNearUnsampled = first.mayBeNearUnsampled(second);
     CompareTilesRequest.Builder request =
         CompareTilesRequest.newBuilder()
             .setScope(scope)
-            .setOmitsFootprints(
-                !first.hasNearSample(second)
-                    && !mayBeNearUnsampled
-                    && compareIdentities(first, second).isEmpty())
+            .setOmitsFootprints(!needsFootprints(first, second))
             .setAllowsEstimate(first.isOtherForecast(second) || scope == Scope.COPIED_READINGS)
             .setNeedsSimultaneousShare(
                 compareIdentities(first, second)
                     .equals(Optional.of(DuplicateMatch.SAME_INSTRUMENT)))
             .setFirst(first.toComparedTile(false))
-            .setSecond(second.toComparedTile(mayBeNearUnsampled))
+            .setSecond(second.toComparedTile(first.mayBeNearUnsampled(second)))
             .addAllVariableNames(listCommonMeasurements(first, second))
             .addAllCoordinateNames(levels.listCoordinateNames(first, second));
+    if (Overlap.isMajor(first.bounds(), second.bounds())
+        && !areParallelRuns(first, second)
+        && ReadingSketch.areComparable(
+            first.record().getReadingCount(), second.record().getReadingCount())) {
+      request.getFirstBuilder().setNeedsSketch(!sketches.hasSketch(first.getBlobId()));
+      request.getSecondBuilder().setNeedsSketch(!sketches.hasSketch(second.getBlobId()));
+    }
     PositionSample sample = first.sample();
     if (first.isUpload() && sample != null) {
       request

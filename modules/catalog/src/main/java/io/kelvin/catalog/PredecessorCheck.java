@@ -4,6 +4,10 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,13 +20,20 @@ final class PredecessorCheck {
 
   /** The getters require that {@code judge} then misses no comparison. */
   PredecessorCheck(
-      TileTable tiles, DuplicateJudge judge, TileProfile upload, PendingUpload pending) {
+      TileTable tiles,
+      Dataset dataset,
+      DuplicateJudge judge,
+      TileProfile upload,
+      PendingUpload pending) {
     int parallelRunCount = 0;
+    Set<Long> excludedBlobIds =
+        findExcludedBlobIds(new CandidateSearch(tiles, dataset, judge), upload, pending);
     for (PendingUpload predecessor : pending.getPredecessors().reversed()) {
       TileProfile profile = Objects.requireNonNull(predecessor.getProfile());
       Tile tile = tiles.findByBlobId(profile.getBlobId());
       boolean isGone = tile == null ? predecessor.hasEnded() : !tile.isLive();
       if (isGone
+          || excludedBlobIds.contains(profile.getBlobId())
           || !judge.mayBeDuplicates(upload, profile)
           || (judge.areParallelRuns(upload, profile)
               && ++parallelRunCount > CandidateSearch.MAX_OVERLAPPING_COUNT)) {
@@ -40,6 +51,37 @@ final class PredecessorCheck {
       }
     }
     committedTiles.sort(Comparator.comparingLong(tile -> tile.record().getVersion()));
+  }
+
+  /** Returns the excludable predecessors that would not be read if they were live tiles. */
+  private static Set<Long> findExcludedBlobIds(
+      CandidateSearch search, TileProfile upload, PendingUpload pending) {
+    ToDoubleFunction<TileProfile> similarity =
+        other -> Overlap.computeSimilarity(upload.bounds(), other.bounds());
+    SketchCache sketches = search.tiles().getSketches();
+    List<TileProfile> excludableTiles =
+        pending.getPredecessors().reversed().stream()
+            .map(predecessor -> Objects.requireNonNull(predecessor.getProfile()))
+            .filter(
+                other ->
+                    CandidateSearch.isExcludable(
+                        Overlap.isMajor(upload.bounds(), other.bounds()),
+                        sketches.compareTiles(upload.getBlobId(), other.getBlobId())))
+            .filter(other -> search.judge().mayBeDuplicates(upload, other))
+            .filter(other -> !search.judge().needsFootprints(upload, other))
+            .sorted(Comparator.comparingDouble(similarity).reversed())
+            .toList();
+    if (excludableTiles.isEmpty()) {
+      return Set.of();
+    }
+    double minSimilarity = search.findMinSimilarity(upload, pending.getLastVersion());
+    return IntStream.range(0, excludableTiles.size())
+        .filter(
+            rank ->
+                rank >= CandidateSearch.MAX_OVERLAPPING_COUNT
+                    || similarity.applyAsDouble(excludableTiles.get(rank)) < minSimilarity)
+        .mapToObj(rank -> excludableTiles.get(rank).getBlobId())
+        .collect(Collectors.toSet());
   }
 
   /** Returns the predecessors that have become live tiles, in order of version. */

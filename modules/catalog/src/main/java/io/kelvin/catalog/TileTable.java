@@ -43,6 +43,7 @@ final class TileTable {
   private final HandleIndex tileIdIndex = new HandleIndex();
 
   private final PositionIndex positionIndex = new PositionIndex(this::getTile);
+  private final SketchCache sketches = new SketchCache();
   private final SampleIndex sampleIndex = new SampleIndex(this::getTile);
   private final ReplicaSets replicaSets = new ReplicaSets();
   private final SegmentTable segments = new SegmentTable(replicaSets);
@@ -61,6 +62,10 @@ final class TileTable {
 
   PositionIndex getPositionIndex() {
     return positionIndex;
+  }
+
+  SketchCache getSketches() {
+    return sketches;
   }
 
   SampleIndex getSampleIndex() {

@@ -72,11 +72,15 @@ class CommitPolicyTest {
   }
 
   @Test
-  void onlyTheMostSimilarOverlappingTilesAreRead() {
+  void onlyTheMostSimilarOfTheTilesWithDisjointSketchesAreRead() {
     for (int index = 0; index < 100; index++) {
-      addTile(createCommit("tile-" + index, 1 + index, new Bounds(179, 0, 181, 1, index, 1000)));
+      Bounds bounds = new Bounds(179, 0, 181, 1, index, 1000);
+      TileRecord tile = addTile(createCommit("tile-" + index, 1 + index, bounds));
+      catalog.state.getCommitPolicy().cacheSketch(tile.getBlobId(), List.of(index));
     }
-    List<String> tileIds = listComparedTileIds(createCommit("new", 100, BOUNDS), Scope.POSITIONS);
+    CommitTile.Builder upload = createCommit("new", 100, BOUNDS);
+    catalog.state.getCommitPolicy().cacheSketch(upload.getBlobId(), List.of(100));
+    List<String> tileIds = listComparedTileIds(upload, Scope.POSITIONS);
     assertEquals(CandidateSearch.MAX_OVERLAPPING_COUNT + 1, tileIds.size());
     assertEquals(List.of("tile-0", "tile-99"), List.of(tileIds.getFirst(), tileIds.getLast()));
   }

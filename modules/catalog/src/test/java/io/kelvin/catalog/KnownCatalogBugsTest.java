@@ -3,9 +3,7 @@ package io.kelvin.catalog;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.kelvin.core.Bounds;
-import io.kelvin.core.ErrorCode;
 import io.kelvin.core.FootprintColumns;
-import io.kelvin.core.KelvinException;
 import io.kelvin.core.LanguageVersion;
 import io.kelvin.fakes.Allocations;
 import io.kelvin.fakes.KnownBugs;
@@ -13,14 +11,11 @@ import io.kelvin.protocol.proto.AcceptQuery;
 import io.kelvin.protocol.proto.AddTile;
 import io.kelvin.protocol.proto.Command;
 import io.kelvin.protocol.proto.CommitTile;
-import io.kelvin.protocol.proto.CompareTilesRequest;
 import io.kelvin.protocol.proto.ListTilesRequest;
 import io.kelvin.protocol.proto.QuerySpec;
-import io.kelvin.protocol.proto.TileComparison;
 import io.kelvin.protocol.proto.TileRecord;
 import java.io.IOException;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
@@ -30,23 +25,9 @@ import org.junit.jupiter.api.Test;
 /** Expected failures. Each bug has a file in journal/bugs. */
 class KnownCatalogBugsTest {
   private static final Bounds REGION = new Bounds(0, 0, 10, 10, 0, 1000);
-  private static final Bounds SUBREGION = new Bounds(1, 1, 2, 2, 0, 1000);
 
   private TestCatalog catalog = TestCatalog.createWithSegments();
   private long lastPositionHash;
-
-  @Test
-  void duplicateIsFoundAmongManyOverlappingTiles() {
-    long subsetBlobId = addTile(createCommit("subset", SUBREGION)).getBlobId();
-    CommitTile upload = createCommit("whole", REGION).build();
-    catalog.assertRejected(ErrorCode.CONFLICT, () -> decideCommit(upload, subsetBlobId));
-
-    IntStream.range(0, 40).forEach(index -> addTile(createCommit("track-" + index, REGION)));
-    KnownBugs.expectFailure(
-        "K841",
-        isAccepted(upload, subsetBlobId),
-        "a tile that contains every reading of a live one is accepted beside 40 overlapping tiles");
-  }
 
   @Test
   void heapEstimateCoversAnEpochPerTile() throws IOException {
@@ -87,43 +68,6 @@ class KnownCatalogBugsTest {
         "K849",
         countSelectedTiles() > 1,
         "a coarse tile 100 degrees away makes the query read a tile that cannot affect it");
-  }
-
-  private boolean isAccepted(CommitTile upload, long duplicateBlobId) {
-    try {
-      decideCommit(upload, duplicateBlobId);
-      return true;
-    } catch (KelvinException rejection) {
-      assertEquals(ErrorCode.CONFLICT, rejection.getCode());
-      return false;
-    }
-  }
-
-  /**
-   * Answers the required comparisons until {@code upload} is accepted. Only the tile {@code
-   * duplicateBlobId} shares readings with it.
-   */
-  private void decideCommit(CommitTile upload, long duplicateBlobId) {
-    List<TileComparison> results = new ArrayList<>();
-    while (catalog.state.getCommitPolicy().decideCommit(upload, results)
-        instanceof CommitPolicy.MissingComparisons missing) {
-      missing.requests().forEach(request -> results.add(compareTiles(request, duplicateBlobId)));
-    }
-  }
-
-  private static TileComparison compareTiles(CompareTilesRequest request, long duplicateBlobId) {
-    float share = request.getSecond().getBlobId() == duplicateBlobId ? 1 : 0;
-    TileComparison.Builder result = TileComparison.newBuilder();
-    result.getFirstBuilder().setBlobId(request.getFirst().getBlobId());
-    result
-        .getSecondBuilder()
-        .setBlobId(request.getSecond().getBlobId())
-        .setPartnerShare(share)
-        .setValidPartnerShare(share);
-    if (request.getScope() != CompareTilesRequest.Scope.POSITIONS) {
-      result.getSharedReadingsBuilder().setReadingCount((long) share).setIsMajority(share > 0);
-    }
-    return result.build();
   }
 
   private void addTimeOffsetTiles(IntFunction<Instant> epochByIndex) {

@@ -1,5 +1,7 @@
 package io.kelvin.compute;
 
+import io.kelvin.compute.ReadingScanner.Projection;
+import io.kelvin.format.ReadingHasher;
 import io.kelvin.protocol.proto.CompareTilesRequest;
 import io.kelvin.protocol.proto.TileComparison;
 import java.util.ArrayList;
@@ -34,6 +36,7 @@ final class ComparisonGroup {
   private final long prefetchBytes;
   private final List<Pair> pairs = new ArrayList<>();
   private long indexHeapBytes;
+  private boolean hasSketchedFirst;
 
   private ComparisonGroup(StoredTileReader first, long prefetchBytes) {
     this.first = first;
@@ -45,16 +48,17 @@ final class ComparisonGroup {
       Function<CompareTilesRequest.Tile, StoredTileReader> readerFactory,
       long prefetchBytes) {
     List<ComparisonGroup> groups = new ArrayList<>();
-    Map<CompareTilesRequest.Tile, ComparisonGroup> openGroups = new LinkedHashMap<>();
+    Map<Long, ComparisonGroup> openGroups = new LinkedHashMap<>();
     for (int index = 0; index < requests.size(); index++) {
       CompareTilesRequest request = requests.get(index);
       StoredTileReader second = readerFactory.apply(request.getSecond());
-      ComparisonGroup group = openGroups.get(request.getFirst());
+      // The other fields of the first tile can depend on the pair.
+      ComparisonGroup group = openGroups.get(request.getFirst().getBlobId());
       if (group == null
           || group.pairs.size() == MAX_REQUEST_COUNT
           || group.indexHeapBytes + second.estimateHeapBytes() > MAX_INDEX_HEAP_BYTES) {
         group = new ComparisonGroup(readerFactory.apply(request.getFirst()), prefetchBytes);
-        openGroups.put(request.getFirst(), group);
+        openGroups.put(request.getFirst().getBlobId(), group);
         groups.add(group);
       }
       group.pairs.add(new Pair(request, second, index));
@@ -93,6 +97,7 @@ final class ComparisonGroup {
                   pairs,
                   pair ->
                       comparePair(pair, passed.contains(pair.second()), buffer)
+                          .thenCompose(result -> addSketches(pair, result, buffer))
                           .thenAccept(result -> results[pair.resultIndex()] = result));
             })
         .whenComplete(
@@ -100,6 +105,40 @@ final class ComparisonGroup {
               first.dropOutline();
               pairs.clear();
             });
+  }
+
+  private CompletableFuture<TileComparison> addSketches(
+      Pair pair, TileComparison result, DecodedChunk buffer) {
+    boolean sketchesFirst = pair.request().getFirst().getNeedsSketch() && !hasSketchedFirst;
+    hasSketchedFirst |= sketchesFirst;
+    TileComparison.Builder builder = result.toBuilder();
+    return addSketch(sketchesFirst, first, builder.getFirstBuilder(), buffer)
+        .thenCompose(
+            _ ->
+                addSketch(
+                    pair.request().getSecond().getNeedsSketch(),
+                    pair.second(),
+                    builder.getSecondBuilder(),
+                    buffer))
+        .thenApply(_ -> builder.build());
+  }
+
+  private CompletableFuture<Void> addSketch(
+      boolean isNeeded,
+      StoredTileReader reader,
+      TileComparison.Side.Builder side,
+      DecodedChunk buffer) {
+    if (!isNeeded) {
+      return CompletableFuture.completedFuture(null);
+    }
+    ReadingHasher hasher = new ReadingHasher(reader.getOutline().index(), (_, _, _) -> {});
+    return ReadingScanner.scanChunks(
+            reader,
+            Projection.ofCoordinates(CoordinateFilter.ALL_COORDINATE_COUNT, prefetchBytes),
+            reader.getOutline().findChunks(_ -> true),
+            buffer,
+            chunk -> chunk.hashPositions(hasher))
+        .thenRun(() -> side.addAllSketchKeys(hasher.listSketchKeys()));
   }
 
   private boolean needsReadings(Pair pair) {

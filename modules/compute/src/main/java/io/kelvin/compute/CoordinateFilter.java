@@ -3,7 +3,7 @@ package io.kelvin.compute;
 /**
  * A Bloom filter of readings by their first {@code coordinateCount} coordinates, in the order time,
  * latitude, longitude. It contains every reading that is a partner of an added one. Positions count
- * by their cell, so it also contains those up to about 100 m away.
+ * by their cell, so it also contains those up to about 150 m away.
  */
 final class CoordinateFilter {
   static final int ALL_COORDINATE_COUNT = 3;
@@ -12,52 +12,66 @@ final class CoordinateFilter {
       TileOutline.TOLERANCE_DEGREES + PartnerSearch.ROUNDING_DEGREES;
 
   /** A cell is wider than twice the tolerance, so a reading has partners in at most four. */
-  private static final int CELLS_PER_DEGREE = 1024;
+  private static final long COLUMN_COUNT = 1 << 18;
 
-  private static final long COLUMN_COUNT = 360L * CELLS_PER_DEGREE;
+  private static final double CELLS_PER_DEGREE = COLUMN_COUNT / 360.0;
 
-  /** Moves the edges of the cells off the round coordinates of grids. */
-  private static final double CELL_OFFSET = 0.381966;
+  /**
+   * Adding it rounds to an integer, in the low bits of the sum; a cast costs several times more.
+   */
+  private static final double ROUNDING_ADDEND = 0x1.8p52;
 
-  /** With 4 bits in each and a word per reading, about 1 in 10^7 other readings is contained. */
-  private static final int WORDS_PER_KEY = 3;
+  private static final long TIME_MULTIPLIER = 0x9e3779b97f4a7c15L;
+  private static final long ROW_MULTIPLIER = 0xbf58476d1ce4e5b9L;
+  private static final long COLUMN_MULTIPLIER = 0x94d049bb133111ebL;
 
-  private static final long MULTIPLIER = 0x9e3779b97f4a7c15L;
+  /** Each is 0 if the coordinate does not count. */
+  private final long rowMask;
 
-  private final int coordinateCount;
-  private final long[] words;
+  private final long columnMask;
 
+  /**
+   * Has a byte per reading, so that it stays in a core's cache. It ends about 97% of the probes.
+   */
+  private final long[] firstWords;
+
+  /** Has 4 bytes per reading, and each key in two words. About 1 in 10^6 probes passes both. */
+  private final long[] secondWords;
+
+  /** More than 2^17 readings only raise the share of false positives. */
   CoordinateFilter(int coordinateCount, int readingCount) {
-    this.coordinateCount = coordinateCount;
-    words = new long[Integer.highestOneBit(2 * Math.max(readingCount, 512) - 1)];
+    rowMask = coordinateCount > 1 ? -1 : 0;
+    columnMask = coordinateCount > 2 ? -1 : 0;
+    int capacity = Integer.highestOneBit(2 * Math.clamp(readingCount, 4096, 1 << 17) - 1);
+    firstWords = new long[capacity / 8];
+    secondWords = new long[capacity / 2];
   }
 
   static long getRow(double lat) {
-    return (long) (lat * CELLS_PER_DEGREE + (2 * COLUMN_COUNT + CELL_OFFSET));
+    return Double.doubleToRawLongBits(lat * CELLS_PER_DEGREE + ROUNDING_ADDEND);
   }
 
-  /** {@code lon} must be above -720. */
   static long getColumn(double lon) {
-    return getRow(lon) % COLUMN_COUNT;
+    return getRow(lon) & (COLUMN_COUNT - 1);
   }
 
+  /** Only the high bits of the result depend on all arguments. */
   static long hashCell(long row, long column, double timeMillis) {
     // The addition turns -0.0 into 0.0.
     long timeBits = Double.doubleToRawLongBits(timeMillis + 0.0);
-    return mixBits(mixBits(timeBits ^ (timeBits >>> 32)) + (row << 20) + column);
+    return timeBits * TIME_MULTIPLIER + row * ROW_MULTIPLIER + column * COLUMN_MULTIPLIER;
   }
 
   static long mixBits(long value) {
-    long product = value * MULTIPLIER;
+    long product = (value ^ (value >>> 32)) * TIME_MULTIPLIER;
     return product ^ (product >>> 32);
   }
 
   void addReading(double lat, double lon, double timeMillis) {
-    long southRow = getKeyRow(lat - MARGIN_DEGREES);
-    long northRow = getKeyRow(lat + MARGIN_DEGREES);
-    long westColumn = getKeyColumn(lon - MARGIN_DEGREES);
-    long eastColumn = getKeyColumn(lon + MARGIN_DEGREES);
-    for (long row = southRow; row <= northRow; row++) {
+    long northRow = getRow(lat + MARGIN_DEGREES) & rowMask;
+    long westColumn = getColumn(lon - MARGIN_DEGREES) & columnMask;
+    long eastColumn = getColumn(lon + MARGIN_DEGREES) & columnMask;
+    for (long row = getRow(lat - MARGIN_DEGREES) & rowMask; row <= northRow; row++) {
       addKey(hashCell(row, westColumn, timeMillis));
       if (eastColumn != westColumn) {
         addKey(hashCell(row, eastColumn, timeMillis));
@@ -66,37 +80,46 @@ final class CoordinateFilter {
   }
 
   boolean mayContain(double lat, double lon, double timeMillis) {
-    long key = hashCell(getKeyRow(lat), getKeyColumn(lon), timeMillis);
-    for (int round = 0; round < WORDS_PER_KEY; round++) {
-      key = mixBits(key);
-      if ((~words[getWordIndex(key)] & getMask(key)) != 0) {
-        return false;
+    long key = hashCell(getRow(lat) & rowMask, getColumn(lon) & columnMask, timeMillis);
+    return hasBits(firstWords, key) && hasSecondBits(key);
+  }
+
+  /** A reading whose time is NaN is contained no more often than any other that was not added. */
+  boolean mayContainAny(double[] lats, double[] lons, double[] timesMillis, int readingCount) {
+    for (int i = 0; i < readingCount; i++) {
+      // The compiler's size limit would keep a call of mayContain from being inlined.
+      long key =
+          hashCell(getRow(lats[i]) & rowMask, getColumn(lons[i]) & columnMask, timesMillis[i]);
+      if (hasBits(firstWords, key) && hasSecondBits(key)) {
+        return true;
       }
     }
-    return true;
+    return false;
   }
 
-  private void addKey(long cellHash) {
-    long key = cellHash;
-    for (int round = 0; round < WORDS_PER_KEY; round++) {
-      key = mixBits(key);
-      words[getWordIndex(key)] |= getMask(key);
-    }
+  private boolean hasSecondBits(long key) {
+    long mixedKey = mixBits(key);
+    return hasBits(secondWords, mixedKey) && hasBits(secondWords, mixBits(mixedKey));
   }
 
-  private long getKeyRow(double lat) {
-    return coordinateCount > 1 ? getRow(lat) : 0;
+  private void addKey(long key) {
+    long mixedKey = mixBits(key);
+    setBits(firstWords, key);
+    setBits(secondWords, mixedKey);
+    setBits(secondWords, mixBits(mixedKey));
   }
 
-  private long getKeyColumn(double lon) {
-    return coordinateCount > 2 ? getColumn(lon) : 0;
+  private static void setBits(long[] words, long key) {
+    words[getWordIndex(words, key)] |=
+        (1L << (key >>> 41)) | (1L << (key >>> 35)) | (1L << (key >>> 29));
   }
 
-  private int getWordIndex(long key) {
-    return (int) (key >>> 40) & (words.length - 1);
+  private static boolean hasBits(long[] words, long key) {
+    long word = words[getWordIndex(words, key)];
+    return ((word >>> (key >>> 41)) & (word >>> (key >>> 35)) & (word >>> (key >>> 29)) & 1) != 0;
   }
 
-  private static long getMask(long key) {
-    return (1L << key) | (1L << (key >>> 6)) | (1L << (key >>> 12)) | (1L << (key >>> 18));
+  private static int getWordIndex(long[] words, long key) {
+    return (int) (key >>> 47) & (words.length - 1);
   }
 }

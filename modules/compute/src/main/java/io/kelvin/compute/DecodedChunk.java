@@ -139,14 +139,10 @@ final class DecodedChunk {
 
   /** Returns whether {@code filter} may contain one of the readings. */
   boolean intersects(CoordinateFilter filter) {
-    double[] lats = coordinates[TileIndex.LAT_COLUMN];
-    double[] lons = coordinates[TileIndex.LON_COLUMN];
-    double[] times = coordinates[TileIndex.TIME_COLUMN];
-    for (int i = 0; i < readingCount; i++) {
-      if (filter.mayContain(lats[i], lons[i], times[i]) && !Double.isNaN(times[i])) {
-        return true;
-      }
-    }
-    return false;
+    return filter.mayContainAny(
+        coordinates[TileIndex.LAT_COLUMN],
+        coordinates[TileIndex.LON_COLUMN],
+        coordinates[TileIndex.TIME_COLUMN],
+        readingCount);
   }
 }

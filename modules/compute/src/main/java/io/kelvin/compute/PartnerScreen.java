@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 
 /**
  * Excludes the tiles that have no reading at the time and position of any reading of one tile. It
- * never excludes a tile that has one, and keeps few that have none within about 100 m.
+ * never excludes a tile that has one, and keeps few that have none within about 150 m.
  *
  * <p>The one tile's chunks that intersect a chunk of a candidate are read in blocks. The
  * candidates' chunks that intersect a block are probed against a filter of its times. Those that
@@ -18,7 +18,7 @@ import java.util.stream.Stream;
  * most candidates cost one or two columns.
  */
 final class PartnerScreen {
-  /** A filter takes 8 bytes for each. */
+  /** A filter takes 5 bytes for each. */
   private static final int MAX_BLOCK_READING_COUNT = 1 << 17;
 
   /** The candidates that are probed at once. */

@@ -4,6 +4,7 @@ import io.kelvin.protocol.proto.CompareTilesRequest;
 import io.kelvin.protocol.proto.TileComparison;
 import io.kelvin.storage.BlobContext;
 import io.kelvin.transport.Failures;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -64,7 +65,14 @@ final class TileComparer {
   }
 
   CompletableFuture<TileComparison> compareTiles(CompareTilesRequest request) {
-    return compareAll(List.of(request), LEADER_USER_KEY).thenApply(List::getFirst);
+    List<CompareTilesRequest> requests = new ArrayList<>(request.getFurtherRequestsList());
+    requests.addFirst(request);
+    return compareAll(requests, LEADER_USER_KEY)
+        .thenApply(
+            results ->
+                results.getFirst().toBuilder()
+                    .addAllFurtherResults(results.subList(1, results.size()))
+                    .build());
   }
 
   private CompletableFuture<Void> runGroup(

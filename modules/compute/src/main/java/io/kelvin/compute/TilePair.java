@@ -40,14 +40,15 @@ final class TilePair {
     final BitSet chunks;
     @Nullable Simultaneity simultaneity;
 
-    Side(StoredTileReader reader, TileOutline otherOutline, ReadingHasher.PositionVisitor visitor) {
+    Side(
+        CompareTilesRequest.Tile tile,
+        StoredTileReader reader,
+        TileOutline otherOutline,
+        ReadingHasher.PositionVisitor visitor) {
       this.reader = reader;
       this.otherOutline = otherOutline;
       outline = reader.getOutline();
-      hasher =
-          reader.getTile().getNeedsPositionHash()
-              ? new ReadingHasher(outline.index(), visitor)
-              : null;
+      hasher = tile.getNeedsPositionHash() ? new ReadingHasher(outline.index(), visitor) : null;
       validReadings = new ReadingSample(firstOutline.computeValidToleranceDegrees(secondOutline));
       footprint = needsFootprints(request) ? createFootprint() : null;
       chunks = selectChunks();
@@ -214,13 +215,13 @@ final class TilePair {
     hasCompleteVariable = names.stream().anyMatch(name -> isComplete(name) && getRange(name) > 0);
     matcher =
         new SampleMatcher(
-            secondReader.getTile().getNeedsPositionHash()
+            request.getSecond().getNeedsPositionHash()
                 ? SampleMessages.getSample(request.getFirstSample())
                 : null,
             firstOutline.index(),
             secondOutline.index());
-    first = new Side(firstReader, secondOutline, (_, _, _) -> {});
-    second = new Side(secondReader, firstOutline, matcher);
+    first = new Side(request.getFirst(), firstReader, secondOutline, (_, _, _) -> {});
+    second = new Side(request.getSecond(), secondReader, firstOutline, matcher);
   }
 
   static boolean needsFootprints(CompareTilesRequest request) {

@@ -212,6 +212,7 @@ final class TileReplication {
             .addAllCopies(copies)
             .setAcceptsAwaitedTileId(true)
             .setPositionHash(source.getPositionHash())
+            .addAllSketchKeys(source.getSketchKeys())
             .setLength(source.getLength())
             .setIndexLength(index.resultNow().getIndexLength())
             .setTileFormatVersion(index.resultNow().getVersion())

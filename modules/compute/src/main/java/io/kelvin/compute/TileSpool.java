@@ -32,6 +32,7 @@ final class TileSpool implements BlobWriter.Source, AutoCloseable {
   private final List<Waiter> waiters = new ArrayList<>();
   private long receivedLength;
   private volatile long positionHash;
+  private volatile List<Integer> sketchKeys = List.of();
 
   /** Creates a spool for {@code length} bytes, which it validates and writes on the executor. */
   TileSpool(BlobStore store, long length, PayloadSource body, Executor executor) {
@@ -51,6 +52,11 @@ final class TileSpool implements BlobWriter.Source, AutoCloseable {
   /** Requires that the tile has been received. */
   long getPositionHash() {
     return positionHash;
+  }
+
+  /** Requires that the tile has been received. */
+  List<Integer> getSketchKeys() {
+    return sketchKeys;
   }
 
   @Override
@@ -100,6 +106,7 @@ final class TileSpool implements BlobWriter.Source, AutoCloseable {
       if (!bytes.hasRemaining()) {
         TileValidator.Result result = validator.finish(this::copyRange);
         positionHash = result.positionHash();
+        sketchKeys = result.sketchKeys();
         index.complete(result.index());
         return;
       }

@@ -8,6 +8,7 @@ import io.kelvin.cluster.NodeRuntime;
 import io.kelvin.compute.LatticeTile.Lattice;
 import io.kelvin.compute.LatticeTile.Reading;
 import io.kelvin.format.Shape;
+import io.kelvin.format.TileValidator;
 import io.kelvin.protocol.BlobMethods;
 import io.kelvin.protocol.proto.BlobCopy;
 import io.kelvin.protocol.proto.CompareTilesRequest;
@@ -16,6 +17,7 @@ import io.kelvin.protocol.proto.CompareTilesRequest.Tile;
 import io.kelvin.protocol.proto.TileComparison;
 import io.kelvin.storage.BlobContext;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -149,6 +151,30 @@ class TileComparerTest {
             .toList());
     // A track's index, times and latitudes, and sometimes the longitudes of a chunk.
     assertTrue(countReadRequests() <= 5 * trackCount, "requestCount is " + countReadRequests());
+  }
+
+  @Test
+  void batchOfTheLeaderReturnsEachResultAndTheSketchesOfTheUploads() {
+    byte[] file = createTrack(0).encodeTile();
+    TileValidator validator = new TileValidator();
+    validator.update(ByteBuffer.wrap(file));
+    List<Integer> expectedKeys = validator.finish(ByteBuffer.wrap(file)::slice).sketchKeys();
+    assertEquals(128, expectedKeys.size());
+
+    Tile track = cluster.storeFile(storageNode, file);
+    Tile sketched = track.toBuilder().setNeedsSketch(true).build();
+    TileComparison result =
+        comparer
+            .compareTiles(
+                createRequest(sketched, storeTile(createTrack(1))).toBuilder()
+                    .addFurtherRequests(createRequest(track, sketched))
+                    .build())
+            .join();
+    assertEquals(0, result.getSecond().getPartnerShare());
+    assertEquals(expectedKeys, result.getFirst().getSketchKeysList());
+    assertEquals(List.of(), result.getSecond().getSketchKeysList());
+    assertEquals(1, result.getFurtherResults(0).getSecond().getPartnerShare());
+    assertEquals(expectedKeys, result.getFurtherResults(0).getSecond().getSketchKeysList());
   }
 
   @Test

@@ -1,5 +1,9 @@
 package io.kelvin.format;
 
+import io.kelvin.core.ReadingSketch;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Hashes the decoded positions and times of a tile. The hash is a sum over the readings with valid
  * coordinates, so it depends neither on their order nor on the chunks or the format. Positions are
@@ -19,15 +23,25 @@ public final class ReadingHasher {
   /** For each reading of the current chunk, the float32 bits of lat and lon. */
   private final long[] positions;
 
+  private final ReadingSketch.@Nullable Builder sketch;
   private long hash;
 
   public ReadingHasher(TileIndex index, PositionVisitor visitor) {
     this.visitor = visitor;
     positions = new long[Math.min(index.getSourceReadingCount(), TileIndex.MAX_CHUNK_READINGS)];
+    sketch =
+        index.getSourceReadingCount() <= ReadingSketch.MAX_READING_COUNT
+            ? new ReadingSketch.Builder()
+            : null;
   }
 
   public long getHash() {
     return hash;
+  }
+
+  /** Returns the keys of the tile's {@link ReadingSketch}, or none if it is too large for one. */
+  public List<Integer> listSketchKeys() {
+    return sketch == null ? List.of() : sketch.listKeys();
   }
 
   /** Adds the first {@code count} values of a chunk's lat, lon or time, in that order. */
@@ -59,10 +73,12 @@ public final class ReadingHasher {
       if (!Double.isNaN(timesMillis[i])) {
         long position = positions[i];
         sum += mixBits(mixBits(position) ^ Double.doubleToRawLongBits(timesMillis[i] + 0.0));
-        visitor.visitPosition(
-            chunk,
-            Float.intBitsToFloat((int) (position >>> Integer.SIZE)),
-            Float.intBitsToFloat((int) position));
+        float lat = Float.intBitsToFloat((int) (position >>> Integer.SIZE));
+        float lon = Float.intBitsToFloat((int) position);
+        visitor.visitPosition(chunk, lat, lon);
+        if (sketch != null) {
+          sketch.addReading(lat, lon, (long) timesMillis[i]);
+        }
       }
     }
     hash += sum;

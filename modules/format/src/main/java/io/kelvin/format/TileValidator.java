@@ -4,6 +4,7 @@ import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,8 +20,10 @@ public final class TileValidator {
     ByteBuffer readRange(int offset, int length);
   }
 
-  /** A valid tile's index and its {@link ReadingHasher#getHash}. */
-  public record Result(TileIndex index, long positionHash) {}
+  /**
+   * A valid tile's index, {@link ReadingHasher#getHash} and {@link ReadingHasher#listSketchKeys}.
+   */
+  public record Result(TileIndex index, long positionHash, List<Integer> sketchKeys) {}
 
   private record Contents(TileIndex index, ChunkChecker checker) {}
 
@@ -75,7 +78,7 @@ public final class TileValidator {
       }
       contents.checker().checkCoordinates(chunk, column -> columns[column], hasher::addColumn);
     }
-    return new Result(index, hasher.getHash());
+    return new Result(index, hasher.getHash(), hasher.listSketchKeys());
   }
 
   private void checkPending() {

@@ -18,7 +18,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 
 /** Lists the live tiles of a dataset that are duplicates of earlier ones, and changes nothing. */
 public final class DuplicateScan {
@@ -32,6 +31,7 @@ public final class DuplicateScan {
   private static final long PAGE_MILLIS = 1_000;
 
   private static final int MAX_FINDING_COUNT = 1_000;
+  private static final int BATCH_GROWTH_FACTOR = 8;
   private static final long COMPARISON_TIMEOUT_MILLIS = 1_800_000;
   private static final long CHECK_RETENTION_MILLIS = 10_000;
 
@@ -145,29 +145,42 @@ public final class DuplicateScan {
       case CommitPolicy.EarlierDuplicate original ->
           CompletableFuture.completedFuture(List.of(new Finding(tile, original)));
       case CommitPolicy.MissingComparisons missing ->
-          compareTiles(tile.getDataset(), missing.requests().getFirst())
+          compareTiles(tile.getDataset(), selectBatch(missing.requests(), comparisons.size()))
               .thenCompose(
-                  result ->
-                      checkTile(
-                          tile, Stream.concat(comparisons.stream(), Stream.of(result)).toList()));
+                  result -> {
+                    List<TileComparison> results = new ArrayList<>(comparisons);
+                    results.add(result.toBuilder().clearFurtherResults().build());
+                    results.addAll(result.getFurtherResultsList());
+                    return checkTile(tile, results);
+                  });
     };
   }
 
+  /**
+   * Batches grow from one request, since an early result can end the check or, with the sketch of
+   * the checked tile, exclude most other candidates.
+   */
+  private static List<CompareTilesRequest> selectBatch(
+      List<CompareTilesRequest> requests, int resultCount) {
+    return requests.stream().limit(Math.max(1, BATCH_GROWTH_FACTOR * resultCount)).toList();
+  }
+
   private CompletableFuture<TileComparison> compareTiles(
-      String dataset, CompareTilesRequest request) {
+      String dataset, List<CompareTilesRequest> requests) {
     List<NodeInfo> nodes = membership.getLiveComputeNodes();
     if (nodes.isEmpty()) {
       throw new KelvinException(ErrorCode.UNAVAILABLE, "no compute node is live to compare tiles");
     }
     String address = nodes.get(term.getRandom().nextInt(nodes.size())).getAddress();
+    CompareTilesRequest.Builder batch = locateTiles(term, replicaSets, requests.getFirst());
+    for (CompareTilesRequest request : requests.subList(1, requests.size())) {
+      batch.addFurtherRequests(locateTiles(term, replicaSets, request));
+    }
     LayoutPins.Pin pin = term.getLayoutPins().pinLayout(dataset);
     return term.watchCall(
             address,
             term.call(
-                address,
-                DriverMethods.COMPARE_TILES,
-                locateTiles(term, replicaSets, request).build(),
-                COMPARISON_TIMEOUT_MILLIS))
+                address, DriverMethods.COMPARE_TILES, batch.build(), COMPARISON_TIMEOUT_MILLIS))
         .whenComplete((_, _) -> pin.close());
   }
 }

@@ -356,6 +356,9 @@ public final class TileIngest {
   }
 
   private CompletableFuture<TileAcknowledgement> commitTile(CommitUploadRequest request) {
+    term.getCatalog()
+        .getCommitPolicy()
+        .cacheSketch(request.getBlobId(), request.getSketchKeysList());
     return committer
         .commitTile(createCommand(request), request.getComparisonsList())
         .thenCompose(
