@@ -240,7 +240,18 @@ def create_station(hours: range) -> xr.Dataset:
     return create_series(hours).isel(lat=[0], lon=[0])
 
 
+def create_points(seed: int) -> xr.Dataset:
+    """Points of one day and box, of which only the first is the same for every `seed`."""
+    columns = np.random.default_rng(seed).random((4, 100_000))
+    columns[:, 0] = 0.5
+    lat, lon, days, values = (("point", column) for column in columns)
+    time = "point", TIME + (86_400_000 * days[1]).astype("m8[ms]")
+    return xr.Dataset({"sst": values}, {"lat": lat, "lon": lon, "time": time})
+
+
 REPEATING_TILES = {
+    "one_of_many_points": (create_points(1), create_points(2), 1),
+    "corrected_step": (create_series(range(25)), create_series(range(24, 49)).clip(min=305), 1200),
     "scan_lines": (create_swath(**MODIS), create_swath(280, **MODIS), 20 * 100),
     "one_scan_line": (create_swath(), create_swath(299), 100),
     "series_margin": (create_series(range(10)), create_series(range(10), 37), 10 * 30 * 3),
@@ -255,7 +266,7 @@ REPEATING_TILES = {
 def test_repeated_readings_are_a_conflict(archive: Archive, kind: str) -> None:
     first, second, shared_count = REPEATING_TILES[kind]
     archive.ingest_tiles({"first": first})
-    pattern = f'"first".*some of the same readings.*remove the {shared_count} readings.*--keep-both'
+    pattern = f'"first".*some of the same readings.*remove the {shared_count} readings? that.*--keep-both'
     archive.assert_conflict({"second": second}, pattern, replace=True)
     archive.ingest_tiles({"second": second}, keep_both=True)
     assert archive.count_values() == first.sst.size + second.sst.size
@@ -271,6 +282,17 @@ def test_one_of_two_concurrent_days_with_a_common_midnight_commits(archive: Arch
     archive.ingest_tiles(days, keep_both=True)
     versions = {tile.tile_id: tile.version for tile in archive.ingest_tiles(days)}
     assert (len(versions), versions[acknowledgement.tile_id]) == (2, acknowledgement.version)
+
+
+def test_kept_days_are_replaced_with_cropped_files(archive: Archive) -> None:
+    days = {f"day_{day}": create_series(range(24 * day, 24 * day + 25)) for day in range(4)}
+    archive.ingest_tiles(days, keep_both=True)
+    cropped_days = {tile_id: day.isel(time=slice(0, -1)) for tile_id, day in days.items()}
+    with pytest.warns(UserWarning, match='"day_1" has about 1200'):
+        archive.ingest_tiles({"day_2": cropped_days["day_2"]}, replace=True)
+    archive.ingest_tiles(cropped_days, replace=True)
+    archive.assert_conflict({"day_2": days["day_2"]}, '"day_3".*some of the same readings', replace=True)
+    assert archive.count_values() == 96 * 1200
 
 
 def test_check_prefers_a_copy_to_a_neighbour(archive: Archive) -> None:

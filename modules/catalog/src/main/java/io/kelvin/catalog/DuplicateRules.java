@@ -265,11 +265,7 @@ final class DuplicateRules {
     String remedy =
         switch (duplicate.match()) {
           case UNREADABLE -> "restore or delete it";
-          case REPEATED_STEPS, REPEATED_READINGS ->
-              "remove the %d readings that both have %s from this file"
-                  .formatted(
-                      judge.countSharedReadings(upload, tile),
-                      RepeatedReadings.describeCommonTimes(upload.bounds(), tile.bounds()));
+          case REPEATED_STEPS, REPEATED_READINGS -> describeRemoval(tile);
           default -> EXPLICIT_REPLACEMENT;
         };
     boolean isCovered =
@@ -284,6 +280,15 @@ final class DuplicateRules {
             "%s, and both have the variable %s; %s, or else use --keep-both to count the readings of both"
                 .formatted(
                     duplicate.match().getDescription(), describeCommonVariable(tile), remedy));
+  }
+
+  private String describeRemoval(TileProfile tile) {
+    long readingCount = judge.countSharedReadings(upload, tile);
+    return "remove the %d %s that both have %s from this file"
+        .formatted(
+            readingCount,
+            readingCount == 1 ? "reading" : "readings",
+            RepeatedReadings.describeCommonTimes(upload.bounds(), tile.bounds()));
   }
 
   private String describeCommonVariable(TileProfile tile) {

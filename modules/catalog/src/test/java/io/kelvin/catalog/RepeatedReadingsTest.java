@@ -77,7 +77,7 @@ class RepeatedReadingsTest {
       CommitTile.Builder upload = createCommit("upload", 2, order.getLast());
       setShared(upload.getBlobId(), live, shared);
       if (isConflict) {
-        assertConflict(upload, "live", "remove the %d readings".formatted(readingCount));
+        assertConflict(upload, "live", "remove the %d reading".formatted(readingCount));
       } else {
         assertEquals(readingCount > 0 ? 1 : 0, decideCommit(upload).overlaps().size());
       }
