@@ -68,3 +68,15 @@ equal ones the margin of a mosaic. [Ingest](../docs/ingest.md#overlapping-tiles)
 | A lost neighbour is a conflict | Otherwise the file is accepted unread, and counts twice once that tile is restored |
 
 Of two such files, the first to commit is kept, as for other duplicates. Which files of a chain one command keeps therefore varies, but it never keeps two that repeat readings.
+
+## Checks
+
+Each is a single run on a local cluster, unless it states a count.
+
+| Input | Result |
+|---|---|
+| MODIS, ASCAT, AMSR2, Jason-1 and OISST files, cut in two with one common scan line, record or column | Conflicts for 386, 42, 243, 1 and 84 readings. Without the common part, both halves are accepted |
+| The mixed archive at scale 0.004, with two seeds: 1,440 files; `kelvin generate` in its four layouts, with a hot spot | All are accepted with the defaults, without a warning |
+| 40 daily files with common midnights, shuffled, in one command; three runs | 18, 19 and 18 are kept. No two of them are neighbours, and each refused file has a kept one |
+| A midnight as float32, with a further variable, or beside a compacted tile | Conflicts |
+| Another `member` with equal values; forecasts that are dry in 80% of the cells, or have five classes | Accepted, the forecasts with a warning |
