@@ -16,4 +16,4 @@ where they show units or dimensions.
 
 Flags are compared by the code of each meaning, and not by the meaning of each code, since the versions of a product rename meanings and use spare bits.
 
-Not done: described bands are not reordered, a single level does not get its name in the dataset, and a rerun does not record the declarations of an earlier tile. The first two are conflicts.
+Not done: described bands are not reordered, and a single level does not get its name in the dataset. Both are conflicts. A rerun records the declarations of an earlier tile since [K952](bugs/bug-K952-components-without-labels.md).

@@ -9,6 +9,6 @@
 |---|---|
 | Refuse a second file without labels, unless `--match-by-index` is given | Fails every series of undescribed GeoTIFFs, and every dataset of an earlier release at its first new file |
 | Compare the bands' ranges or histograms with the dataset's | A guess: seasons and scenes differ by more than neighbouring bands do |
-| Record the declarations of an earlier tile when its file is ingested again | Possible, and not done. It protects only a dataset whose files are ingested again before the first new one |
+| Record the declarations of an earlier tile when its file is ingested again | Done, at feature level 7, for the first tile that adds a property. It protects a dataset of which one file is ingested again before the first new one. A rerun that contradicts the dataset records nothing, and keeps its acknowledgement |
 
-- **Test.** `test_bands_without_labels_in_another_order_are_not_mixed` is expected to fail.
+- **Tests.** `test_bands_without_labels_in_another_order_are_not_mixed` is expected to fail. `test_rerun_records_the_band_descriptions_of_an_earlier_tile` covers the rerun.

@@ -169,6 +169,7 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
           tables.bulkDeletion.setDatasetDeleted(command.getSetDatasetDeleted(), retentionTime);
       case CLASSIFY_TILES -> tiles.classifyTiles(command.getClassifyTiles());
       case SET_SOURCES -> tiles.setSources(command.getSetSources());
+      case SET_DECLARATIONS -> tiles.setDeclarations(command.getSetDeclarations());
       case SET_FINGERPRINTS -> tiles.setFingerprints(command.getSetFingerprints());
       case RECORD_SOURCES -> tables.releasedCommands.recordSources(command.getRecordSources());
       case ADD_REPLICAS -> result.addAllChangedBlobIds(tiles.addReplicas(command.getAddReplicas()));

@@ -7,6 +7,7 @@ import io.kelvin.protocol.proto.AddTile;
 import io.kelvin.protocol.proto.CommitTile;
 import io.kelvin.protocol.proto.CompareTilesRequest;
 import io.kelvin.protocol.proto.RecordSources;
+import io.kelvin.protocol.proto.SetDeclarations;
 import io.kelvin.protocol.proto.TileComparison;
 import io.kelvin.protocol.proto.TileOverlap;
 import io.kelvin.protocol.proto.TileRecord;
@@ -152,6 +153,17 @@ public final class CommitPolicy {
    */
   public boolean checkNewSources(RecordSources command) {
     return checks.checkNewSources(command);
+  }
+
+  /**
+   * Returns whether the live tile has no declarations, and those of its repeated upload add to the
+   * dataset's without contradicting them. One tile suffices to record a property.
+   */
+  public boolean hasNewDeclarations(SetDeclarations command) {
+    Tile tile = tiles.findByBlobId(command.getBlobId());
+    return tile != null
+        && tile.isLive()
+        && tile.getSummary().hasNewDeclarations(tile, command.getDeclarationsList());
   }
 
   /**

@@ -19,6 +19,7 @@ import io.kelvin.protocol.proto.StoredDataset;
 import io.kelvin.protocol.proto.StoredSchema;
 import io.kelvin.protocol.proto.StoredVariable;
 import io.kelvin.protocol.proto.TileSection;
+import io.kelvin.protocol.proto.VariableDeclaration;
 import io.kelvin.protocol.proto.VariableInfo;
 import io.kelvin.protocol.proto.VariableSource;
 import java.util.ArrayList;
@@ -74,7 +75,7 @@ final class DatasetSummary {
   private final LegacyClassTable legacyClasses = new LegacyClassTable();
   private final LiveSources sources = new LiveSources();
 
-  /** The one schema id that {@link #setSources} gave to each of these live tiles. */
+  /** The one schema id that {@link #replaceSourceSchema} gave to each of these live tiles. */
   private final LegacyClassTable legacySourceSchemaIds = new LegacyClassTable();
 
   private final DuplicateGroups groups = new DuplicateGroups();
@@ -212,12 +213,34 @@ final class DatasetSummary {
 
   void setSources(Tile tile, List<VariableSource> uploadSources) {
     TileSchema stored = getSourceSchema(tile);
-    TileSchema schema =
+    replaceSourceSchema(
+        tile,
         new TileSchema(
             stored.variableNames(),
             List.copyOf(uploadSources),
             stored.coordinateNames(),
-            stored.declarations());
+            stored.declarations()));
+  }
+
+  /** See {@link CommitPolicy#hasNewDeclarations}. */
+  boolean hasNewDeclarations(Tile tile, List<VariableDeclaration> declarations) {
+    return getSourceSchema(tile).declarations().isEmpty()
+        && sources.isExtendedBy(Declarations.create(declarations, List.of()));
+  }
+
+  void setDeclarations(Tile tile, List<VariableDeclaration> declarations) {
+    TileSchema stored = getSourceSchema(tile);
+    replaceSourceSchema(
+        tile,
+        new TileSchema(
+            stored.variableNames(),
+            stored.sources(),
+            stored.coordinateNames(),
+            List.copyOf(declarations)));
+  }
+
+  private void replaceSourceSchema(Tile tile, TileSchema schema) {
+    TileSchema stored = getSourceSchema(tile);
     int schemaId = internSchema(schema);
     sources.addTiles(internSchema(stored), stored, -1);
     legacySourceSchemaIds.addTile(tile.getVersion(), List.of(schemaId));

@@ -4,6 +4,7 @@ import io.kelvin.catalog.Declarations.Property;
 import io.kelvin.core.DeclarationKeys;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Json;
+import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.proto.VariableDeclaration;
 import java.util.HashMap;
 import java.util.List;
@@ -71,6 +72,19 @@ final class LiveDeclarations {
                     describeRemedy(declaration));
               }
             });
+  }
+
+  /** Returns whether {@code upload} has a property that no live tile has, and contradicts none. */
+  boolean isExtendedBy(Declarations upload) {
+    if (index.keySet().containsAll(upload.byProperty().keySet())) {
+      return false;
+    }
+    try {
+      checkDeclarations(upload, _ -> true);
+      return true;
+    } catch (KelvinException conflict) {
+      return false;
+    }
   }
 
   private static String describeDeclaration(VariableDeclaration declaration) {

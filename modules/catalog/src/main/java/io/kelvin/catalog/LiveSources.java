@@ -110,6 +110,11 @@ final class LiveSources {
         schemaId -> getTileCount(schemaId) > Collections.frequency(endedSchemaIds, schemaId));
   }
 
+  /** See {@link LiveDeclarations#isExtendedBy}. */
+  boolean isExtendedBy(Declarations upload) {
+    return declarations.isExtendedBy(upload);
+  }
+
   private Map<String, Long> getCounts(String name) {
     return tileCountsByNameAndSource.getOrDefault(name, Map.of());
   }

@@ -14,6 +14,7 @@ import io.kelvin.protocol.proto.DeleteTile;
 import io.kelvin.protocol.proto.NodeRecord;
 import io.kelvin.protocol.proto.RecordSources;
 import io.kelvin.protocol.proto.RemoveReplicas;
+import io.kelvin.protocol.proto.SetDeclarations;
 import io.kelvin.protocol.proto.SetFingerprints;
 import io.kelvin.protocol.proto.TileRecord;
 import java.util.ArrayList;
@@ -167,6 +168,13 @@ final class TileCommands {
     Tile tile = tiles.findByBlobId(command.getBlobId());
     if (tile != null && tile.isLive()) {
       tile.getSummary().setSources(tile, command.getSourcesList());
+    }
+  }
+
+  void setDeclarations(SetDeclarations command) {
+    Tile tile = tiles.findByBlobId(command.getBlobId());
+    if (tile != null && tile.isLive()) {
+      tile.getSummary().setDeclarations(tile, command.getDeclarationsList());
     }
   }
 

@@ -1,10 +1,14 @@
 package io.kelvin.catalog;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.kelvin.core.DeclarationKeys;
 import io.kelvin.core.ErrorCode;
+import io.kelvin.protocol.proto.Command;
 import io.kelvin.protocol.proto.CommitTile;
+import io.kelvin.protocol.proto.SetDeclarations;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -51,6 +55,33 @@ class DeclarationsTest {
     catalog.deleteTile("b", "");
     catalog.commitTile(replacement);
     assertConflict(createCommit("c", "flux", DeclarationKeys.POSITIVE, "up"));
+  }
+
+  @Test
+  void rerunRecordsOnlyDeclarationsThatAreNewAndAgree() throws IOException {
+    long firstBlobId = catalog.commitTile(createCommit("a", "flux")).getBlobId();
+    long secondBlobId = catalog.commitTile(createCommit("b", "flux")).getBlobId();
+    SetDeclarations rerun = createRerun(firstBlobId, "up");
+    assertTrue(catalog.state.getCommitPolicy().hasNewDeclarations(rerun));
+    catalog.apply(Command.newBuilder().setSetDeclarations(rerun));
+    catalog.reloadState();
+    assertConflict(createCommit("c", "flux", DeclarationKeys.POSITIVE, "down"));
+    for (String direction : List.of("up", "down")) {
+      assertFalse(
+          catalog.state.getCommitPolicy().hasNewDeclarations(createRerun(secondBlobId, direction)));
+    }
+    catalog.deleteTile("a", "");
+    catalog.commitTile(createCommit("c", "flux", DeclarationKeys.POSITIVE, "down"));
+  }
+
+  private SetDeclarations createRerun(long blobId, String direction) {
+    return SetDeclarations.newBuilder()
+        .setBlobId(blobId)
+        .addAllDeclarations(
+            createCommit("", "flux", DeclarationKeys.POSITIVE, direction)
+                .getMetadata()
+                .getDeclarationsList())
+        .build();
   }
 
   @Test

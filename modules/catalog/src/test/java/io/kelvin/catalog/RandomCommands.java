@@ -43,6 +43,7 @@ import io.kelvin.protocol.proto.RetentionPeriod;
 import io.kelvin.protocol.proto.SegmentContent;
 import io.kelvin.protocol.proto.SegmentRecord;
 import io.kelvin.protocol.proto.SetDatasetDeleted;
+import io.kelvin.protocol.proto.SetDeclarations;
 import io.kelvin.protocol.proto.SetDraining;
 import io.kelvin.protocol.proto.SetFingerprints;
 import io.kelvin.protocol.proto.SetMaintenance;
@@ -57,6 +58,7 @@ import io.kelvin.protocol.proto.TileRecord;
 import io.kelvin.protocol.proto.UserLimits;
 import io.kelvin.protocol.proto.UserRecord;
 import io.kelvin.protocol.proto.UserRole;
+import io.kelvin.protocol.proto.VariableDeclaration;
 import io.kelvin.protocol.proto.VariableInfo;
 import io.kelvin.protocol.proto.VariableSource;
 import java.util.ArrayList;
@@ -138,6 +140,15 @@ final class RandomCommands {
                   .setDataset(dataset)
                   .setRequestId(name)
                   .addAllVersions(drawSubset(tiles).stream().map(TileRecord::getVersion).toList()));
+      case SET_DECLARATIONS ->
+          command.setSetDeclarations(
+              SetDeclarations.newBuilder()
+                  .setBlobId(tile.getBlobId())
+                  .addDeclarations(
+                      VariableDeclaration.newBuilder()
+                          .setName("sst")
+                          .setKey("positive")
+                          .setValue(name)));
       case START_DELETION ->
           command.setStartDeletion(
               StartDeletion.newBuilder()

@@ -75,6 +75,9 @@ public final class FeatureLevels {
   /** A deletion ends any number of tiles at one version. */
   public static final int ATOMIC_DELETIONS = 7;
 
+  /** A repeated upload records the declarations that a tile of an earlier release lacks. */
+  public static final int RERUN_DECLARATIONS = 7;
+
   public static final int LATEST = 7;
 
   /** The levels of this build. */

@@ -7,14 +7,17 @@ import io.kelvin.coordinator.term.CatalogCapacity;
 import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
+import io.kelvin.protocol.FeatureLevels;
 import io.kelvin.protocol.proto.Command;
 import io.kelvin.protocol.proto.CommandResult;
 import io.kelvin.protocol.proto.CommitTile;
 import io.kelvin.protocol.proto.CompareTilesRequest;
 import io.kelvin.protocol.proto.RecordSources;
+import io.kelvin.protocol.proto.SetDeclarations;
 import io.kelvin.protocol.proto.TileComparison;
 import io.kelvin.protocol.proto.TileOverlap;
 import io.kelvin.protocol.proto.TileRecord;
+import io.kelvin.protocol.proto.VariableDeclaration;
 import io.kelvin.protocol.proto.VariableSource;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -139,6 +142,30 @@ final class TileCommitter {
         () ->
             term.getCatalog().getCommitPolicy().checkNewSources(command)
                 ? submitCommand(dependencies, Command.newBuilder().setSetSources(command))
+                : CompletableFuture.completedFuture(CommandResult.getDefaultInstance()));
+  }
+
+  /** See {@link CommitPolicy#hasNewDeclarations}. */
+  CompletableFuture<?> recordDeclarations(TileRecord tile, List<VariableDeclaration> declarations) {
+    SetDeclarations command =
+        SetDeclarations.newBuilder()
+            .setBlobId(tile.getBlobId())
+            .addAllDeclarations(declarations)
+            .build();
+    CommitPolicy policy = term.getCatalog().getCommitPolicy();
+    if (term.getCatalog().getFeatureLevel() < FeatureLevels.RERUN_DECLARATIONS
+        || !policy.hasNewDeclarations(command)) {
+      return CompletableFuture.completedFuture(null);
+    }
+    CommitTile.Builder change =
+        CommitTile.newBuilder().setDataset(tile.getDataset()).setTileId(tile.getTileId());
+    change.getMetadataBuilder().addAllDeclarations(declarations);
+    CommitDependencies dependencies = new CommitDependencies(change.build());
+    return decideInOrder(
+        dependencies,
+        () ->
+            policy.hasNewDeclarations(command)
+                ? submitCommand(dependencies, Command.newBuilder().setSetDeclarations(command))
                 : CompletableFuture.completedFuture(CommandResult.getDefaultInstance()));
   }
 

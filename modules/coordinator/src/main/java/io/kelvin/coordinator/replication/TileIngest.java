@@ -123,10 +123,14 @@ public final class TileIngest {
 
   /**
    * Earlier releases recorded no sources, so only repeated uploads can show that a name denotes
-   * different levels or groups in their tiles. Fails with CONFLICT in that case.
+   * different levels or groups in their tiles. Fails with CONFLICT in that case. Their declarations
+   * are recorded likewise.
    */
   private CompletableFuture<?> recordSources(TileUpload upload, TileRecord tile) {
-    return committer.recordSources(tile, upload.getMetadata().getSourcesList());
+    return committer
+        .recordSources(tile, upload.getMetadata().getSourcesList())
+        .thenCompose(
+            _ -> committer.recordDeclarations(tile, upload.getMetadata().getDeclarationsList()));
   }
 
   public CompletableFuture<TileAcknowledgement> commitUpload(CommitUploadRequest request) {
