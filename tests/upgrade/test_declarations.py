@@ -33,6 +33,6 @@ def test_rerun_records_the_band_descriptions_of_an_earlier_tile(tmp_path: Path) 
     with cluster.run_nodes() as client:
         wait_for(lambda: cluster.get_status()["feature_level"] == LATEST_FEATURE_LEVEL, "the feature level has risen")
         assert client.ingest("radar", first)[0].version == acknowledgement["version"]
-        with pytest.raises(kelvin.IngestError, match="vh.*vv.*--match-by-index"):
+        with pytest.raises(kelvin.IngestError, match=r"vh.*vv.*--match-by-index"):
             client.ingest("radar", write_bands(tmp_path, 2, ("VH", "VV")))
         client.ingest("radar", write_bands(tmp_path, 3, ("VV", "VH")))

@@ -35,7 +35,7 @@ def test_reissued_member_is_not_added_beside_its_tile(cluster: LocalCluster, tmp
     client = kelvin.connect(cluster.directory)
     client.ingest("member", write_archive(tmp_path / "v1.zip", day=0, value=1))
     revision = write_archive(tmp_path / "v2.zip", day=1, value=2)
-    with pytest.raises(kelvin.IngestError, match="below feature level 6.*--tile-id and --replace"):
+    with pytest.raises(kelvin.IngestError, match=r"below feature level 6.*--tile-id and --replace"):
         client.ingest("member", revision, replace=True)
     assert sum_by_day(client, "member") == {0: PIXEL_COUNT}
     cluster.run_command("ingest", "member", revision, "--tile-id=data.nc", "--replace")
@@ -49,7 +49,7 @@ def test_shard_commits_no_tile_of_another_shard(cluster: LocalCluster, tmp_path:
     granule = xr.load_dataset(revision, decode_times=False, engine="netcdf4")
     granule.assign_coords(lon=granule.lon + 5).to_netcdf(other)
     shard_index = hashlib.sha256(revision.name.encode()).digest()[7] % 2
-    with pytest.raises(kelvin.IngestError, match="z_v2.tif of another shard.*without --shard"):
+    with pytest.raises(kelvin.IngestError, match=r"z_v2.tif of another shard.*without --shard"):
         client.ingest("shard", [revision, other], replace=True, shard=(shard_index, 2))
     assert [tile["tile_id"] for tile in client.list_tiles("shard")] == ["stored.nc"]
     client.ingest("shard", [revision, other], replace=True)
