@@ -150,7 +150,7 @@ class TileComparerTest {
             .map(result -> result.getSharedReadings().getEqualCount())
             .toList());
     // A track's index, times and latitudes, and sometimes the longitudes of a chunk.
-    assertTrue(countReadRequests() <= 5 * trackCount, "requestCount is " + countReadRequests());
+    assertTrue(countReadRequests() <= 5L * trackCount, "requestCount is " + countReadRequests());
   }
 
   @Test
