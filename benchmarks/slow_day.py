@@ -8,6 +8,7 @@ KELVIN_COMMAND selects the build.
 
 import argparse
 import json
+import random
 import re
 import shutil
 import sys
@@ -35,6 +36,8 @@ LINK_RATE = "10mbit"
 CPU_SHARE = 0.05
 RECOVERY_SECONDS = 15
 EVICTION_PATTERN = re.compile(r"evicting (\S+): (.*)")
+# Each pass has other slow nodes, because a node that relapses takes longer to recover.
+RANDOM = random.Random(1)
 
 
 @contextmanager
@@ -69,8 +72,7 @@ def count_evictions(cluster: IsolatedCluster, slow_node_ids: list[str]) -> Count
 def replay_pass(cluster: IsolatedCluster, query_paths: list[Path], case: str, in_flight_count: int) -> JsonObject:
     """case is "healthy", or "link" or "cpu" with a colon and the number of slow nodes."""
     kind, _, slow_count = case.partition(":")
-    compute_nodes = cluster.get_nodes("compute")
-    slow_nodes = [compute_nodes[index * len(compute_nodes) // int(slow_count)] for index in range(int(slow_count or 0))]
+    slow_nodes = RANDOM.sample(cluster.get_nodes("compute"), int(slow_count or 0))
     slow_node_ids = [node.id for node in slow_nodes]
     initial_evictions = count_evictions(cluster, slow_node_ids)
     output_directory = cluster.disk_directory / "results"

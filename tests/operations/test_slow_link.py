@@ -8,6 +8,7 @@ from clusters.base import create_query
 from clusters.isolated import IsolatedCluster
 from clusters.network import enter_namespaces
 from clusters.waiting import wait_for, wait_for_query
+
 from kelvin.transport import JsonObject
 
 SETTINGS = {"node.memory": "128MiB", "node.warmup_seconds": 0, "min_free_disk_bytes": "1MiB"}
