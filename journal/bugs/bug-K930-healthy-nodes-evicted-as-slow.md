@@ -7,7 +7,7 @@
   - Scan time is elapsed time. On one core it includes the node's network threads, its compiler and the kernel, so a node that received much looked slow.
   - An avoided node gets no tasks. Its code thus stayed uncompiled, and it relapsed after each expiry.
   - A query that waited for one slow node evicted every slow participant, also those that had no task and no partial.
-- **Fix.** Slow scans are reported to drivers only while the process gets under 40% of a core, which each heartbeat and each
+- **Fix.** Slow scans are reported to drivers only while the process gets under 40% of its cores, which each heartbeat and each
   [measurement](../slow-nodes-at-scale.md) shows, or if three comparisons make the node over 16 times slower. A participant without work is not evicted.
 - **Cost.** A processor that gets its time but is 2 to 16 times slower is no longer avoided. Only stealing and second copies of tasks relieve it.
 - **Tests.** `SlownessSymptomsTest.slowScansOfABusyNodeAreNotReportedToDrivers`, and in `SlowdownMeterTest` `slowScansOfANodeThatGetsItsCoreAreDismissed` and `onePauseIsDismissed`.

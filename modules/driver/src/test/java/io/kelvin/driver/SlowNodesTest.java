@@ -4,6 +4,8 @@ import static io.kelvin.driver.StubCluster.createSpec;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.kelvin.core.Json;
+import io.kelvin.protocol.DriverMethods;
+import io.kelvin.protocol.proto.StartDriverRequest;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -38,6 +40,20 @@ class SlowNodesTest {
     cluster.slowNodeIds.addAll(List.of("node-0", "node-1", "node-2"));
     cluster.startDriver(createSpec(1, "ada", 1, PARTITIONED));
     assertEquals(0, waitForLostNodeCount());
+  }
+
+  @Test
+  void replacementDriverHasEachParticipantAbandonItsCallsToASlowNode() {
+    cluster.slowNodeIds.add("node-2");
+    var _ =
+        cluster.callDriverNode(
+            DriverMethods.START_DRIVER,
+            StartDriverRequest.newBuilder()
+                .setSpec(createSpec(1, "ada", 1, PARTITIONED))
+                .setEpoch(2)
+                .build());
+    assertEquals(0, waitForLostNodeCount());
+    assertEquals(List.of("node-2", "node-2"), cluster.abandonedAddresses);
   }
 
   private long waitForLostNodeCount() {

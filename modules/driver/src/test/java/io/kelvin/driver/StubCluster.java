@@ -88,6 +88,9 @@ final class StubCluster implements Leader {
 
     void runCommand(ExecutorCommand command) {
       commandCount++;
+      if (command.hasAbandonedAddress()) {
+        abandonedAddresses.add(command.getAbandonedAddress());
+      }
       if (command.hasScanComparison()) {
         comparisonsByNode
             .computeIfAbsent(nodeId, _ -> new ArrayList<>())
@@ -180,6 +183,7 @@ final class StubCluster implements Leader {
   /** The nodes that the leader has found slow. */
   final Set<String> slowNodeIds = new HashSet<>();
 
+  final List<String> abandonedAddresses = new ArrayList<>();
   final List<ReportProgressRequest> progressReports = new ArrayList<>();
   final Set<String> firstPackTargets = new HashSet<>();
 

@@ -27,7 +27,7 @@ public final class SlowdownMeter {
   private static final long MAX_EXPIRY_MILLIS = 480_000;
 
   /**
-   * With this share of a core, scans are slow because their code is not compiled yet, or because
+   * With this share of each core, scans are slow because their code is not compiled yet, or because
    * the node's other threads are busy. Avoiding the node would keep its code uncompiled.
    */
   private static final double MIN_HEALTHY_CORE_SHARE = 0.4;
@@ -87,7 +87,7 @@ public final class SlowdownMeter {
 
   /** Takes the CPU time that the process has recently got, as a share of the elapsed time. */
   public void recordCoreShare(double coreShare, long nowMillis) {
-    if (coreShare >= MIN_HEALTHY_CORE_SHARE) {
+    if (coreShare >= MIN_HEALTHY_CORE_SHARE * coreCount) {
       dismissalEndMillis = nowMillis + DISMISSAL_MILLIS;
       if (getRatio() <= MAX_DISMISSED_SLOWDOWN) {
         reset();

@@ -66,6 +66,20 @@ class SlowdownMeterTest {
   }
 
   @Test
+  void oneCoreOfEightDismissesNothing() {
+    SlowdownMeter largeMeter = new SlowdownMeter(8);
+    largeMeter.recordComparison(
+        ScanComparison.newBuilder()
+            .setActualNanos(16_000_000_000L)
+            .setMinExpectedNanos(2_000_000_000)
+            .setMaxExpectedNanos(2_000_000_000)
+            .build(),
+        nowMillis);
+    largeMeter.recordCoreShare(1, nowMillis);
+    assertEquals(8, largeMeter.getSlowdown(nowMillis));
+  }
+
+  @Test
   void onePauseIsDismissed() {
     recordScans(1, 2_500, 50, 50);
     meter.recordCoreShare(1, nowMillis);
