@@ -204,7 +204,7 @@ final class DuplicateJudge {
   }
 
   /** Returns whether the tiles can be duplicates without having a position and time in common. */
-  boolean needsFootprints(TileProfile first, TileProfile second) {
+  private static boolean needsFootprints(TileProfile first, TileProfile second) {
     return first.hasNearSample(second)
         || first.mayBeNearUnsampled(second)
         || compareIdentities(first, second).isPresent();

@@ -68,7 +68,8 @@ final class PredecessorCheck {
                         Overlap.isMajor(upload.bounds(), other.bounds()),
                         sketches.compareTiles(upload.getBlobId(), other.getBlobId())))
             .filter(other -> search.judge().mayBeDuplicates(upload, other))
-            .filter(other -> !search.judge().needsFootprints(upload, other))
+            // The search finds such live tiles by an index, however many others overlap.
+            .filter(other -> !upload.hasNearSample(other) && !upload.mayBeNearUnsampled(other))
             .sorted(Comparator.comparingDouble(similarity).reversed())
             .toList();
     if (excludableTiles.isEmpty()) {
