@@ -8,6 +8,7 @@ import io.kelvin.core.Bounds;
 import io.kelvin.core.CoordinateHashes;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.ReadingSketch;
+import io.kelvin.fakes.KnownBugs;
 import io.kelvin.protocol.proto.AddTile;
 import io.kelvin.protocol.proto.Command;
 import io.kelvin.protocol.proto.CommitTile;
@@ -68,6 +69,22 @@ class CandidateSearchTest {
     long blobId = addTile(cacheSketch(createCommit(0, new Bounds(0, 0, 10, 10, 1000, 2000))));
     decideCommit(cacheSketch(createCommit(-1, REGION)).build(), List.of());
     assertTrue(results.stream().anyMatch(result -> result.getSecond().getBlobId() == blobId));
+  }
+
+  @Test
+  void tileWithOneCommonReadingIsReadAmongManyOverlappingTiles() {
+    long blobId = addTile(cacheSketch(createCommit(0, SUBREGION)));
+    addTracks(40, true);
+    CommitTile upload = createCommit(-1, REGION).build();
+    // The last of these readings is the first of track 0.
+    ReadingSketch.Builder sketch = new ReadingSketch.Builder();
+    IntStream.rangeClosed(-999, 0).forEach(millis -> sketch.addReading(1, 1, millis));
+    policy.cacheSketch(upload.getBlobId(), sketch.listKeys());
+    decideCommit(upload, List.of());
+    KnownBugs.expectFailure(
+        "K920",
+        results.stream().noneMatch(result -> result.getSecond().getBlobId() == blobId),
+        "a tile that has one of an upload's readings is not read beside 40 more similar tiles");
   }
 
   @Test
