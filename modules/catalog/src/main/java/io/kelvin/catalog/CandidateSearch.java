@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
@@ -173,8 +174,16 @@ record CandidateSearch(TileTable tiles, Dataset dataset, DuplicateJudge judge) {
         .forEach(candidatesByVersion::remove);
     int maxCount = candidatesByVersion.size() + MAX_OVERLAPPING_COUNT;
     List<TileProfile> shiftedTiles = new ArrayList<>();
+    LevelFilter sameRun = new LevelFilter(tiles, judge.getLevels().mapRunHashes(tile));
     for (RankedTile ranked : overlappingTiles) {
       Tile other = ranked.tile();
+      // This implies isShiftedRun, and needs no profile.
+      if (shiftedTiles.size() >= MAX_SHIFTED_COUNT
+          && !sameRun.includesRow(other.owner(), other.row())
+          && Overlap.isMajor(tile.bounds(), Objects.requireNonNull(other.getBounds()))
+          && other.getDetails().readingCount() == tile.record().getReadingCount()) {
+        continue;
+      }
       if (candidatesByVersion.size() < maxCount || !ranked.isExcludable()) {
         findCandidate(tile, other, candidatesByVersion)
             .ifPresent(

@@ -29,8 +29,8 @@ class EnsembleDecisionTest {
 
   @Test
   void decisionOnARunDecodesABoundedNumberOfOtherRuns() {
-    long smallBytes = measureDecisionBytes("run", 1_500);
-    long largeBytes = measureDecisionBytes("run", 15_000);
+    long smallBytes = measureDecisionBytes("run", 100);
+    long largeBytes = measureDecisionBytes("run", 2_000);
     assertTrue(largeBytes < 3 * smallBytes, smallBytes + " and " + largeBytes + " bytes");
   }
 
