@@ -69,6 +69,19 @@ One run each of b44c14a4, which has the earlier comparer, so these gains are of 
 | 500,000 readings beside a feed of 4.5 stations a second | Not committed after 128 s | 9.0 s, and 9.3 s without the feed |
 | Another user's small file beside 300 tracks | 174 s | 2.3 s, and 5.2 s as the idle cluster's first upload |
 
+Files that differ in `run` are still slow, since each is compared with up to 68 others, and its decisions rank the rest. One run each, with a load of 36 to 59:
+
+| Version | 300 runs | 3,000 runs | The leader's CPU seconds for 3,000 |
+|---|---|---|---|
+| c90395be | 14.5 s | 128.1 s | 119.9 |
+| With the new comparer, and no profile of a run that is not read | 8.7 s | 67.8 s | 64.2 |
+| The same with `--keep-both` | | 18.5 s | 9.2 |
+
+A flight recording of the leader had no single cause: 44% of its samples were in `findForUpload`, spread over the three searches and the selection.
+
+Four commands ingested 60 sets of four nested subsets at once, into three coordinators: without a fault, with the leader killed, and with a relay killed. Each time, one file per set
+was accepted and the others were conflicts. Before the fix of K841, the same check accepted up to 114 files of 60 sets, and passed with 30 sets.
+
 ## What it costs
 
 - An upload that is fenced during its comparisons, as when a storage node with its copy restarts, is sent again by its client. The relay has deleted its spool by then.
