@@ -68,6 +68,8 @@ def run_ingest(
         ) as process,
     ):
         try:
+            assert process.stdout is not None
+            assert process.stderr is not None
             pending_notes = note_reader.submit(_read_notes, process.stderr, progress_bar)
             for line in process.stdout:
                 progress_bar.set_postfix_str("", refresh=False)
