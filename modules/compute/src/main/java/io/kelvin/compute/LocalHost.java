@@ -13,23 +13,23 @@ import java.util.concurrent.Executor;
  * The CPU time of this process, and the traffic of its network namespace. The kernel's counters
  * include uploads and downloads, and exclude the bytes that wait in a socket.
  */
-record LocalHost(Executor threads) implements CapacityProbe.Host {
+final class LocalHost implements CapacityProbe.Host {
   private static final Path INTERFACE_COUNTERS = Path.of("/proc/net/dev");
-  private static final int SENT_BYTES_COLUMN = 8;
+
+  private final Executor threads;
+  private final TrafficCounter receivedBytes = new TrafficCounter(0);
+  private final TrafficCounter sentBytes = new TrafficCounter(8);
+
+  LocalHost(Executor threads) {
+    this.threads = threads;
+  }
 
   @Override
   public CapacityProbe.Usage readUsage() {
-    long receivedBytes = 0;
-    long sentBytes = 0;
-    for (String line : readInterfaceCounters()) {
-      if (line.contains(":")) {
-        String[] columns = line.substring(line.lastIndexOf(':') + 1).strip().split(" +", -1);
-        receivedBytes += Long.parseLong(columns[0]);
-        sentBytes += Long.parseLong(columns[SENT_BYTES_COLUMN]);
-      }
-    }
+    List<String> lines = readInterfaceCounters();
     var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
-    return new CapacityProbe.Usage(system.getProcessCpuTime(), receivedBytes, sentBytes);
+    return new CapacityProbe.Usage(
+        system.getProcessCpuTime(), receivedBytes.addSample(lines), sentBytes.addSample(lines));
   }
 
   @Override
