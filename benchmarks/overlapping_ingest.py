@@ -1,11 +1,12 @@
 #!/usr/bin/env python3
 """Ingest files that overlap in box and time, by default and with --keep-both. Prints one JSON object per case and size.
 
-No two files share a reading, so each must be stored. The modes alternate in one cluster, after a warm-up with each.
+No two files share a reading. Each pair of runs has a new cluster, which the smaller size warms up.
 The exit status is 1 if a dataset lacks a tile, or if a subset of one of its files is accepted afterwards.
 """
 
 import argparse
+import contextlib
 import json
 import os
 import shutil
@@ -13,7 +14,7 @@ import subprocess
 import sys
 import time
 from collections import Counter
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -161,35 +162,39 @@ def check_dataset(cluster: Cluster, dataset: str, archive: Archive) -> bool:
     return tile_count == sum(map(len, archive.batches)) and process.returncode != 0 and "conflict" in process.stdout
 
 
-def measure_case(cluster: Cluster, case: str, size: int, token: str, options: argparse.Namespace) -> bool:
-    """Print the case's figures, and return whether every check has passed."""
-    random = np.random.default_rng([options.seed, size])
-    directory = options.work_directory / "files"
+@contextlib.contextmanager
+def start_warm_cluster(warmup_archive: Archive, options: argparse.Namespace) -> Iterator[Cluster]:
+    directory = options.work_directory / "cluster"
     shutil.rmtree(directory, ignore_errors=True)
-    directory.mkdir()
-    archive = CASES[case][0](directory, size, random)
-    nodes = cluster.list_nodes()
+    with start_cluster(directory, 2, options.compute_count, "256MiB") as cluster:
+        ingest_archive(cluster, "warm-up", warmup_archive, [])
+        yield cluster
+
+
+def measure_case(case: str, size: int, archive: Archive, warmup_archive: Archive, options: argparse.Namespace) -> bool:
+    """Print the case's figures, and return whether every check has passed."""
     seconds: dict[str, list[float]] = {mode: [] for mode in MODE_FLAGS}
     cpu_seconds: dict[str, Counter[str]] = {}
     is_correct = True
-    for run in range(-int(size < CASES[case][1] * options.scale), options.repeat_count):
-        for mode, flags in MODE_FLAGS.items():
-            dataset = f"{case}-{size}-{mode}-{run + 1}"
-            start_cpu_seconds = read_cpu_seconds(nodes)
-            run_seconds = ingest_archive(cluster, dataset, archive, flags)
-            cpu_seconds[mode] = read_cpu_seconds(nodes) - start_cpu_seconds
-            seconds[mode] += [run_seconds] if run >= 0 else []
-            is_correct &= check_dataset(cluster, dataset, archive)
-            cluster.run_command("dataset", "delete", dataset)
+    for run in range(options.repeat_count):
+        with start_warm_cluster(warmup_archive, options) as cluster:
+            nodes = cluster.list_nodes()
+            # The later ingest finds warmer nodes, so the order alternates.
+            for mode in sorted(MODE_FLAGS, reverse=run % 2 == 1):
+                start_cpu_seconds = read_cpu_seconds(nodes)
+                seconds[mode].append(ingest_archive(cluster, mode, archive, MODE_FLAGS[mode]))
+                cpu_seconds[mode] = read_cpu_seconds(nodes) - start_cpu_seconds
+                is_correct &= check_dataset(cluster, mode, archive)
 
     # Another user's stations go into the same dataset, where each is compared with what it overlaps.
-    dataset = f"{case}-{size}-shared"
+    random = np.random.default_rng(options.seed)
     beside_seconds: list[float] = []
-    fed_seconds = ingest_archive(
-        cluster, dataset, archive, [], lambda: beside_seconds.append(time_small_file(cluster, dataset, token, random))
-    )
-    alone_seconds = [time_small_file(cluster, dataset, token, random) for _ in range(3)]
-    cluster.run_command("dataset", "delete", dataset)
+    with start_warm_cluster(warmup_archive, options) as cluster:
+        token = json.loads(cluster.run_command("user", "add", "feed", "--role", "ingest"))["token"]
+        fed_seconds = ingest_archive(
+            cluster, "fed", archive, [], lambda: beside_seconds.append(time_small_file(cluster, "fed", token, random))
+        )
+        alone_seconds = [time_small_file(cluster, "fed", token, random) for _ in range(3)]
     summaries = {mode: summarize_seconds(values) for mode, values in seconds.items()}
     print_measurement(
         case,
@@ -224,11 +229,15 @@ def main() -> None:
     limit_cores(options.core_count)
     outcomes = []
     for case in options.cases:
-        shutil.rmtree(options.work_directory / "cluster", ignore_errors=True)
-        with start_cluster(options.work_directory / "cluster", 2, options.compute_count, "256MiB") as cluster:
-            token = json.loads(cluster.run_command("user", "add", "feed", "--role", "ingest"))["token"]
-            size = round(CASES[case][1] * options.scale)
-            outcomes += [measure_case(cluster, case, case_size, token, options) for case_size in (size // 10, size)]
+        write_archive, full_size = CASES[case]
+        large_size = round(full_size * options.scale)
+        shutil.rmtree(options.work_directory / "files", ignore_errors=True)
+        archives: list[Archive] = []
+        for size in (large_size // 10, large_size):
+            directory = options.work_directory / "files" / str(size)
+            directory.mkdir(parents=True)
+            archives.append(write_archive(directory, size, np.random.default_rng([options.seed, size])))
+            outcomes.append(measure_case(case, size, archives[-1], archives[0], options))
     sys.exit(0 if all(outcomes) else 1)
 
 

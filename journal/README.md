@@ -77,6 +77,7 @@ One file per design decision, with every option, its numbers and the wrong guess
 - [Stale metadata in converted files](converted-files.md)
 - [Matching components exactly](component-labels.md)
 - [Duplicates by granule identity and coinciding readings](duplicate-readings.md)
+- [Screening an upload's candidates: filters, an exact join and sketches](screening-candidates.md)
 - [An upload's candidates are fixed at its first decision](pending-uploads.md)
 - [Readings that two files repeat: masks or a conflict](repeated-readings.md)
 - [How the catalog knows that a variable is one quantity](variable-declarations.md)

@@ -31,7 +31,7 @@ two halves of one scene for duplicates, and the suggested `--replace` ended the 
   which refused a correction that 4cb9b28 accepts; `test_revised_granule_is_a_conflict_unlike_its_neighbours` found that.
 - **`--replace` under the tile's own id may drop variables.** The documented contract is that later snapshots see only the new content, and the user has named the tile.
 - **At most 32 tiles that merely overlap are read.** Otherwise 1,000 files of points from one day need 500,000 comparisons. A copy has the most similar bounds; a small subset among more
-  than 32 overlapping tiles can be missed.
+  than 32 overlapping tiles can be missed. [Sketches](screening-candidates.md) have since replaced this limit.
 - **Another platform does not excuse shared readings.** The first version skipped such candidates, and an independent tester (a model) had a subset counted twice by spelling
   `Aqua` as `EOS-Aqua`. The measurements below precede that change, which reads the overlapping tiles of other platforms too.
 - **`same_instrument` needs simultaneous readings.** That tester's drifters with one `platform` value, and a grid's 00 UTC and 12 UTC series, were false conflicts, since a

@@ -1,8 +1,9 @@
-# K841: a duplicate beyond 32 candidates is accepted (open)
+# K841: a duplicate beyond 32 candidates was accepted
 
 - **Found by** the project's own review of its code and documents.
-- **How it shows.** A file that contains every reading of a live tile is refused if that tile is alone, and accepted without a warning beside 40 tiles with more similar bounds.
-  Those readings then count twice. Tiles with exactly equal positions are always found. Shares are also sampled, so one near a half can be judged either way.
-- **Cause.** `CandidateSearch` selects at most 32 of the tiles that merely overlap.
-- **Proposed fix.** Exclude pairs by their sections and chunk bounds ([K842](bug-K842-comparisons-scan-whole-tiles.md)), and compare all that remain.
-- **Test.** `KnownCatalogBugsTest.duplicateIsFoundAmongManyOverlappingTiles` is expected to fail.
+- **How it showed.** A file that contains every reading of a live tile was refused if that tile was alone, and accepted without a warning beside 40 tiles with more similar bounds.
+  Those readings then counted twice.
+- **Cause.** `CandidateSearch` selected at most 32 of the tiles that merely overlap.
+- **Fix.** Beyond those 32, every tile is read unless [a sketch](../screening-candidates.md#which-tiles-are-read) excludes it. A small overlap among many tiles, and a tile beyond 1,024
+  that no sketch decides, [can still be missed](../screening-candidates.md#what-remains).
+- **Tests.** `CandidateSearchTest` and `ReadingSketchTest`. `benchmarks/overlapping_ingest.py` requires a conflict for a part of one among 2,000 tracks.
