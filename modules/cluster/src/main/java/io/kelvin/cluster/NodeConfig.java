@@ -204,6 +204,11 @@ public record NodeConfig(
     }
   }
 
+  /** Returns whether other nodes reach this one through the loopback interface. */
+  public boolean hasLoopbackHost() {
+    return isLoopback(host);
+  }
+
   private static boolean isLoopback(String host) {
     try {
       return InetAddress.getByName(host).isLoopbackAddress();

@@ -83,7 +83,8 @@ public final class ComputeNode {
             runtime.createThreadPool("compaction", config.coreCount()));
     StorageProbe storageProbe = new StorageProbe(runtime.getTransport(), loop);
     BandwidthProbe bandwidthProbe = new BandwidthProbe(runtime.getTransport(), loop);
-    LocalHost host = new LocalHost(runtime.createThreadPool("cpu-probe", 1));
+    LocalHost host =
+        new LocalHost(runtime.createThreadPool("cpu-probe", 1), config.hasLoopbackHost());
     registerCapacityProbe(runtime.getTransport(), loop, host, executor.getSlowdownMeter());
     SlownessSymptoms symptoms = new SlownessSymptoms(executor.getSlowdownMeter());
     HeartbeatSender heartbeats =

@@ -17,16 +17,22 @@ final class LocalHost implements CapacityProbe.Host {
   private static final Path INTERFACE_COUNTERS = Path.of("/proc/net/dev");
 
   private final Executor threads;
+  private final boolean isLoopback;
   private final TrafficCounter receivedBytes = new TrafficCounter(0);
   private final TrafficCounter sentBytes = new TrafficCounter(8);
 
-  LocalHost(Executor threads) {
+  /** Loopback traffic counts only if {@code isLoopback}: the node's own address is on it. */
+  LocalHost(Executor threads, boolean isLoopback) {
     this.threads = threads;
+    this.isLoopback = isLoopback;
   }
 
   @Override
   public CapacityProbe.Usage readUsage() {
-    List<String> lines = readInterfaceCounters();
+    List<String> lines =
+        readInterfaceCounters().stream()
+            .filter(line -> isLoopback || !line.strip().startsWith("lo:"))
+            .toList();
     var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     return new CapacityProbe.Usage(
         system.getProcessCpuTime(), receivedBytes.addSample(lines), sentBytes.addSample(lines));
