@@ -35,3 +35,31 @@ Inconclusive comparisons back off for the node and the cluster, because a cluste
 - **Moving the driver was not enough.** The query of `test_slow_link.py` ended 8.6 s after the move. The replaced sessions' calls to the slow node still held their buffers, and only an
   eviction cancels those. A new session now adopts the calls, and its driver abandons the slow nodes: 0.5 and 0.6 s, in two runs.
 - **Up to 16 checks at once** measured a cluster of 12 equally slow nodes 264 times in 10 simulated minutes. After four inconclusive checks only one runs at a time.
+
+## Measurements on one machine
+
+`benchmarks/slow_day.py DAY --compute 20 --query-count 100`, on `--scale 0.2 --tile-factor 2 --seed 47`; the design was tuned on seed 31. All 27 nodes and 6 clients shared 8 cores of a
+machine at a load of 35 to 70. Two clusters, of f381f502 and of its parent, ran their passes alternately. Each fault started with its pass, on other nodes. Every pass had the same results.
+
+| Pass | Total before, s | After | p95 before, s | After | After, of the queries that started after 5 s |
+|---|---|---|---|---|---|
+| Healthy | 19.2, 17.9, 15.2 | 18.2, 19.2, 17.7 | 1.8, 1.5, 1.4 | 1.7, 1.7, 1.6 | 1.7, 1.7, 1.6 |
+| One link at 10 Mbit/s | 57.6, 40.7, 24.2 | 20.8, 18.8, 17.1 | 9.5, 6.7, 4.0 | 2.1, 2.2, 1.8 | 1.7, 1.6, 1.6 |
+| Five links | 140, 121 | 19.0, 20.4 | 24.2, 20.6 | 3.1, 3.0 | 1.6, 1.7 |
+| One node at 5% of a core | 27.8, 21.5, 22.6 | 20.4, 18.7 | 5.2, 3.0, 4.3 | 2.2, 1.8 | 1.5, 1.5 |
+| Five nodes | 24.5, 26.3 | 21.4, 19.7 | 5.7, 4.4 | 5.4, 4.3 | 1.5, 1.7 |
+
+Only the first two rows have three runs of both versions. The healthy passes were slower with the change in two of three pairs, by up to 16%; the runs of one version differ by as much.
+The parts of the change were not measured apart. The cores are the limit here, so a node that is left out costs no capacity.
+
+The total is within 1.2 times the healthy one. The p95 is so only after the verdict: the 6 queries in flight at the fault's start wait 3 to 8 s, and they are 6% of a pass.
+
+Before the change, a slow link's time went into execution: 296 s of a pass's queries against 39, with planning, the queue and downloads unchanged. Tasks waited 353 s to send contributions,
+against none, and merges took 148 s instead of 74. With five links, reads also took 2,158 s instead of 471. So every step that touches the node waits for it.
+
+## Limits
+
+- A verdict takes about 3 s, and up to 7 s for one of five throttled nodes. Until then a slow driver can evict healthy nodes as silent: 15 in one query.
+- A node with over 15% of a core and 24 Mbit/s gets no verdict, nor does a link that is slow in one direction while the other carries over 24 Mbit/s.
+- A slice pack whose only copy is on the slow node is downloaded from there, not recomputed.
+- The seeded simulation has no `CapacityProbe`, so it does not combine verdicts with other faults.
