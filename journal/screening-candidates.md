@@ -90,4 +90,4 @@ One run each. 40 tracks of one day take 6.0 s against 5.6 s for different days, 
   coordinators and 26 on the storage nodes, against a roofline of 20 to 30 in all. Probes are half of the compute nodes' share. Reading fewer than 32 in a large set would cut most of that, and miss more small overlaps.
 - **Tiles that state one platform and instrument** need footprints and bins even without a partner. Up to about 64 such pairs per upload still take three passes each, one at a time per node. This was not timed.
 - **A small file among many large ones** reads up to 1,024 of them, and each large upload reads the small ones. The leader's work per upload grows with the tiles that overlap it.
-- One pair of large tiles uses one thread, and each group reads the upload's index again.
+- One pair of large tiles uses one thread, and each group reads the upload's index again. Each station that follows a large grid reads its index, which adds about 17 ms.
