@@ -69,6 +69,9 @@ One run each of b44c14a4, which has the earlier comparer, so these gains are of 
 | 500,000 readings beside a feed of 4.5 stations a second | Not committed after 128 s | 9.0 s, and 9.3 s without the feed |
 | Another user's small file beside 300 tracks | 174 s | 2.3 s, and 5.2 s as the idle cluster's first upload |
 
+At e7d7d1a5 the small file took 8.4, 7.8 and 6.7 s, against 1.6, 1.5 and 1.4 s on the idle cluster, which misses the target of twice as long. Beside tracks of different days, which need no
+comparison, it took 4.7 and 6.0 s, against 1.2 and 1.6 s. The nodes and both clients shared 4 cores, and the machine's load was 38 to 66, so most of that delay is not the check's.
+
 Files that differ in `run` are still slow, since each is compared with up to 68 others, and its decisions rank the rest. One run each, with a load of 36 to 59:
 
 | Version | 300 runs | 3,000 runs | The leader's CPU seconds for 3,000 |
