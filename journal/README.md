@@ -51,6 +51,7 @@ One file per design decision, with every option, its numbers and the wrong guess
 - [Kept states: answering a query from an earlier one](kept-states.md)
 - [Whole tiles per task and region](tile-units.md)
 - [The order of a batch, and recall from nodes that wait for disks](batch-order.md)
+- [The order in an overload](overload-order.md)
 - [Fair shares on top of deadlines](fair-shares.md)
 - [Running queries leave slow nodes, and grow](slow-nodes.md)
 - [The leader measures slow nodes](slow-nodes-at-scale.md)
