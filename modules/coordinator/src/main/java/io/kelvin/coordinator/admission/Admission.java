@@ -42,14 +42,6 @@ public final class Admission {
   /** Preemption aims at a grant with which the query takes at most twice its time. */
   private static final double MAX_SLOWDOWN_AFTER_PREEMPTION = 1;
 
-  /** Beside this many smaller queries, a query pre-reserves no memory, and leaves headroom. */
-  private static final int MIN_SMALLER_QUERY_COUNT = 16;
-
-  private static final long MAX_YIELD_MILLIS = 120_000;
-
-  /** Allows a fifth fewer nodes, since the nodes of popular regions fill first. */
-  private static final double MAX_SLOWDOWN_WHILE_YIELDING = 0.35;
-
   /** A pass examines this many requests from the head of the queue. */
   private static final int MAX_EXAMINED_COUNT = 128;
 
@@ -77,8 +69,7 @@ public final class Admission {
    */
   public record QueueStatus(int position, String reason) {}
 
-  record RunningQuery(
-      String user, double coreSeconds, double scannedReadingsPerCore, long predictedEndMillis) {}
+  record RunningQuery(String user, double coreSeconds, long predictedEndMillis) {}
 
   private static final class Waiter {
     final String user;
@@ -140,8 +131,7 @@ public final class Admission {
   /** Records a query that holds memory under a grant of an earlier leader. */
   public void recordRunningQuery(long queryId, String user) {
     if (!waiters.containsKey(queryId)) {
-      runningQueries.putIfAbsent(
-          queryId, new RunningQuery(user, 0, Double.POSITIVE_INFINITY, loop.getMillis()));
+      runningQueries.putIfAbsent(queryId, new RunningQuery(user, 0, loop.getMillis()));
     }
   }
 
@@ -343,17 +333,6 @@ public final class Admission {
           continue;
         }
       }
-      if (yieldsToSmallerQueries(waiter)) {
-        MemoryPool.Offer spareOffer =
-            pool.findOfferWithinHeadroom(request, waiter.driverNodeId, mayBackfill);
-        if (spareOffer != null && spareOffer.slowdown() <= MAX_SLOWDOWN_WHILE_YIELDING) {
-          grantOffer(waiter, pool, spareOffer, replies);
-        } else {
-          waiter.status =
-              new QueueStatus(++position, "waiting for smaller queries, which go first");
-        }
-        continue;
-      }
       if (offer != null
           && (waiter.hasPreempted
               || offer.slowdown() * durationMillis <= estimateWaitMillis(waiter))) {
@@ -378,20 +357,6 @@ public final class Admission {
                 mayBeOvertaken ? request.getPredictedCoreSeconds() / OVERTAKING_RATIO : 0);
       }
     }
-  }
-
-  /**
-   * Overloaded nodes run the smaller queries first, so this one would hold memory without
-   * advancing, and later small ones would wait for its end. See journal/overload-order.md.
-   */
-  private boolean yieldsToSmallerQueries(Waiter waiter) {
-    double size = waiter.request.getScannedReadingsPerCore();
-    return !waiter.hasPreempted
-        && loop.getMillis() - waiter.acceptMillis < MAX_YIELD_MILLIS
-        && runningQueries.values().stream()
-                .filter(query -> query.scannedReadingsPerCore() < size)
-                .count()
-            >= MIN_SMALLER_QUERY_COUNT;
   }
 
   /** Returns the queries to preempt if {@code offer} is null or far slower than a full grant. */
@@ -499,9 +464,7 @@ public final class Admission {
     long endMillis = loop.getMillis() + toDurationMillis(coreSeconds, Math.max(1, coreCount));
     waiters.remove(waiter.request.getQueryId());
     runningQueries.putIfAbsent(
-        waiter.request.getQueryId(),
-        new RunningQuery(
-            waiter.user, coreSeconds, waiter.request.getScannedReadingsPerCore(), endMillis));
+        waiter.request.getQueryId(), new RunningQuery(waiter.user, coreSeconds, endMillis));
     replies.add(() -> waiter.response.complete(grant));
   }
 
