@@ -42,6 +42,7 @@ class AdmissionTest {
                       .build())
           .collect(Collectors.toCollection(ArrayList::new));
   private boolean isViewComplete = true;
+  private int passCount;
   private final Admission admission =
       new Admission(
           loop,
@@ -53,6 +54,7 @@ class AdmissionTest {
 
             @Override
             public List<NodeInfo> getSchedulableComputeNodes() {
+              passCount++;
               return nodes;
             }
 
@@ -77,6 +79,19 @@ class AdmissionTest {
     reserve(createRequest(2, 2, 1_000, 1).addAllPreferredNodeIds(List.of("n2", "n3")), "a");
     assertEquals(List.of("n3"), getNodeIds(1));
     assertEquals(List.of("n2", "n0"), getNodeIds(2));
+  }
+
+  @Test
+  void longQueueIsScheduledPeriodicallyAndNotOnEveryCall() {
+    for (int queryId = 0; queryId <= 100; queryId++) {
+      reserve(createRequest(queryId, 4, CAPACITY, 1), "a");
+    }
+    passCount = 0;
+    loop.runFor(5_000);
+    admission.releaseQuery(0);
+    assertEquals(0, passCount);
+    runScheduler(100);
+    assertEquals(2, grants.size());
   }
 
   @Test

@@ -42,6 +42,8 @@ public final class Admission {
   /** Preemption aims at a grant with which the query takes at most twice its time. */
   private static final double MAX_SLOWDOWN_AFTER_PREEMPTION = 1;
 
+  private static final int MAX_SHORT_QUEUE_LENGTH = 16;
+
   /** A pass examines this many requests from the head of the queue. */
   private static final int MAX_EXAMINED_COUNT = 128;
 
@@ -151,7 +153,7 @@ public final class Admission {
     waiter.driverNodeId = driverNodeId;
     waiter.response = response;
     superseded.complete(ReserveMemoryResponse.getDefaultInstance());
-    scheduleQueue();
+    scheduleShortQueue();
     if (!response.isDone()) {
       loop.schedule(
           HOLD_MILLIS, () -> response.complete(ReserveMemoryResponse.getDefaultInstance()));
@@ -174,7 +176,7 @@ public final class Admission {
       waiter.response.completeExceptionally(
           new KelvinException(ErrorCode.FENCED, "the query has ended"));
     }
-    scheduleQueue();
+    scheduleShortQueue();
   }
 
   /** Takes a heartbeat's reservations, without those of queries that have ended. */
@@ -224,6 +226,16 @@ public final class Admission {
   public @Nullable QueueStatus getQueueStatus(long queryId) {
     Waiter waiter = waiters.get(queryId);
     return waiter == null ? null : waiter.status;
+  }
+
+  /**
+   * A pass sorts the nodes for each waiter, and each waiter repeats its call every second. So a
+   * long queue gets only the periodic passes; see journal/bugs/bug-K960-queue-saturates-leader.md.
+   */
+  private void scheduleShortQueue() {
+    if (waiters.size() <= MAX_SHORT_QUEUE_LENGTH) {
+      scheduleQueue();
+    }
   }
 
   /** Makes every grant that is possible now. Call it periodically too, since deadlines pass. */
