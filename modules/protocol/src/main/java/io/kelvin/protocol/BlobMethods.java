@@ -9,11 +9,13 @@ import io.kelvin.protocol.proto.ConfirmBlobResponse;
 import io.kelvin.protocol.proto.ConfirmMemberRequest;
 import io.kelvin.protocol.proto.CopyBlobRequest;
 import io.kelvin.protocol.proto.DeleteBlobsRequest;
+import io.kelvin.protocol.proto.DiskPosition;
 import io.kelvin.protocol.proto.EchoMessage;
 import io.kelvin.protocol.proto.Empty;
 import io.kelvin.protocol.proto.ListBlobsRequest;
 import io.kelvin.protocol.proto.ListBlobsResponse;
 import io.kelvin.protocol.proto.ListDamagedBlobsResponse;
+import io.kelvin.protocol.proto.MoveReadsRequest;
 import io.kelvin.protocol.proto.PingBackRequest;
 import io.kelvin.protocol.proto.PutBlobRequest;
 import io.kelvin.protocol.proto.PutBlobResponse;
@@ -35,6 +37,20 @@ public final class BlobMethods {
   public static final Method<ReadBlobsRequest, ReadBlobsResponse> READ_BLOBS =
       new Method<>(100, "read_blobs", ReadBlobsRequest.parser(), ReadBlobsResponse.parser())
           .asBulk();
+
+  /**
+   * Responds once the disk has started all queries' requests up to the position. Fails with REFUSED
+   * after a long wait.
+   */
+  public static final Method<DiskPosition, Empty> AWAIT_DISK_POSITION =
+      new Method<>(117, "await_disk_position", DiskPosition.parser(), Empty.parser()).asBulk();
+
+  /**
+   * Returns a tile's movable {@link #READ_BLOBS} requests, unless the disk is about to serve them.
+   */
+  public static final Method<MoveReadsRequest, Empty> MOVE_READS =
+      new Method<>(118, "move_reads", MoveReadsRequest.parser(), Empty.parser()).asBulk();
+
   public static final Method<PutBlobRequest, PutBlobResponse> PUT_BLOB =
       new Method<>(101, "put_blob", PutBlobRequest.parser(), PutBlobResponse.parser());
   public static final Method<CopyBlobRequest, BlobCopy> COPY_BLOB =

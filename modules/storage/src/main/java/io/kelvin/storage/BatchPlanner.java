@@ -16,7 +16,7 @@ import java.util.function.Function;
  */
 final class BatchPlanner<R> {
   /** The tasks of one query get their deadlines on different nodes, and at different times. */
-  static final long DEADLINE_TOLERANCE_MILLIS = 100;
+  static final long DEADLINE_TOLERANCE_MILLIS = 500;
 
   /** A hard disk spends a fifth of a run of this length on its seek. */
   static final int MAX_RUN_READ_COUNT = 4;
@@ -71,7 +71,8 @@ final class BatchPlanner<R> {
     return run;
   }
 
-  private void addFreeRequests(List<R> batch, List<R> others) {
+  /** Adds those of {@code others} to {@code batch} that cost no further read. */
+  void addFreeRequests(List<R> batch, List<R> others) {
     List<Extent> extents = List.of();
     for (R request : batch) {
       extents = unite(extents, request);

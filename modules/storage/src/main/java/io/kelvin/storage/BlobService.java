@@ -20,6 +20,7 @@ import io.kelvin.protocol.proto.CopyBlobRequest;
 import io.kelvin.protocol.proto.DiskQueueUsage;
 import io.kelvin.protocol.proto.Empty;
 import io.kelvin.protocol.proto.HeartbeatRequest;
+import io.kelvin.protocol.proto.MoveReadsRequest;
 import io.kelvin.protocol.proto.NodeInfo;
 import io.kelvin.protocol.proto.NodeRole;
 import io.kelvin.protocol.proto.PutBlobRequest;
@@ -70,6 +71,12 @@ public final class BlobService {
     inventory = new Inventory(context.store(), verifier, context.self().getIncarnation());
     Empty empty = Empty.getDefaultInstance();
     context.transport().register(BlobMethods.READ_BLOBS, new ReadHandler(context, verifier));
+    context
+        .transport()
+        .register(
+            BlobMethods.AWAIT_DISK_POSITION,
+            new DiskPositionHandler(context.loop(), context.diskQueue()::hasPassed));
+    register(BlobMethods.MOVE_READS, this::moveReads);
     context.transport().register(BlobMethods.PUT_BLOB, this::put);
     register(BlobMethods.PING, _ -> CompletableFuture.completedFuture(empty));
     register(BlobMethods.ECHO, CompletableFuture::completedFuture);
@@ -369,6 +376,15 @@ public final class BlobService {
         request ->
             CompletableFuture.supplyAsync(
                 () -> handler.apply(request), context.getExecutor(kindGetter.apply(request))));
+  }
+
+  private CompletableFuture<Empty> moveReads(MoveReadsRequest request) {
+    context
+        .diskQueue()
+        .moveLoads(
+            new BlobKey(BlobKind.BLOB_KIND_TILE, request.getBlobId(), 0),
+            context.loop().getMillis() + request.getPosition().getRemainingMillis());
+    return CompletableFuture.completedFuture(Empty.getDefaultInstance());
   }
 
   private <Q extends MessageLite, R extends MessageLite> void register(

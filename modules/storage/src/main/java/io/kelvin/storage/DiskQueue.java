@@ -29,7 +29,10 @@ public final class DiskQueue {
     CompletableFuture<?> result();
   }
 
-  private record Load(Supplier<List<BlobStore.Range>> ranges, CompletableFuture<OpenRanges> result)
+  private record Load(
+      Supplier<List<BlobStore.Range>> ranges,
+      boolean isMovable,
+      CompletableFuture<OpenRanges> result)
       implements Work {}
 
   private record Job<R>(Function<DiskMeter, R> body, int writeBytes, CompletableFuture<R> result)
@@ -60,13 +63,35 @@ public final class DiskQueue {
   /**
    * Loads the ranges, which {@code ranges} lists on a disk thread. They count as read-ahead until
    * they are closed. The future fails with REFUSED if the queue is full or the wait too long, and
-   * with UNAVAILABLE if the disk is hung. Cancelling it removes the request.
+   * with UNAVAILABLE if the disk is hung. If {@code isMovable}, it can fail with {@link
+   * ReadMovedException}. Cancelling it removes the request.
    */
   CompletableFuture<OpenRanges> loadRanges(
-      DiskScheduler.Demand demand, Supplier<List<BlobStore.Range>> ranges) {
-    Load load = new Load(ranges, new CompletableFuture<>());
+      DiskScheduler.Demand demand, boolean isMovable, Supplier<List<BlobStore.Range>> ranges) {
+    Load load = new Load(ranges, isMovable, new CompletableFuture<>());
     submitWork(demand, load);
     return load.result();
+  }
+
+  synchronized boolean isUsedByQueries() {
+    return scheduler.isUsedByQueries();
+  }
+
+  /** See {@link DiskScheduler#hasPassed}. */
+  synchronized boolean hasPassed(long deadlineMillis) {
+    return scheduler.hasPassed(deadlineMillis);
+  }
+
+  /** Fails the loads that {@link DiskScheduler#removeMovableRequests} chooses. */
+  void moveLoads(BlobKey file, long deadlineMillis) {
+    List<DiskScheduler<Work>.Request> moved;
+    synchronized (this) {
+      moved =
+          scheduler.removeMovableRequests(
+              file, deadlineMillis, work -> work instanceof Load load && load.isMovable());
+    }
+    moved.forEach(
+        request -> request.attachment.result().completeExceptionally(new ReadMovedException()));
   }
 
   /** Runs {@code body}, which reads a few megabytes at most, on a disk thread. */

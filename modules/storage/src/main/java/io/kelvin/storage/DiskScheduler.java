@@ -14,6 +14,7 @@ import java.util.NavigableSet;
 import java.util.SequencedSet;
 import java.util.TreeSet;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +45,12 @@ final class DiskScheduler<T> {
 
   /** About 3 s of a busy disk, since readers compare the backlogs of different disks. */
   private static final int RATIO_SAMPLE_READ_COUNT = 1024;
+
+  /** A move takes two round trips, and can split a read in two. */
+  static final long MIN_MOVED_WAIT_MILLIS = 40;
+
+  /** With more loaded bytes than this, the link is behind although the disk is not. */
+  static final long MAX_UNSENT_BYTES = 12 << 20;
 
   private static final long OLD_REQUEST_MILLIS = 2_000;
 
@@ -240,6 +247,71 @@ final class DiskScheduler<T> {
     return hung;
   }
 
+  /**
+   * Returns whether no query's request waits that is about as urgent as {@code deadlineMillis}, and
+   * the link keeps up.
+   */
+  boolean hasPassed(long deadlineMillis) {
+    NavigableSet<Request> requests = getRequests(IoClass.QUERY);
+    long loadingBytes =
+        batches.stream()
+            .flatMap(batch -> batch.requests.stream())
+            .filter(request -> request.demand.client() != null)
+            .mapToLong(Request::getHeldBytes)
+            .sum();
+    return (requests.isEmpty() || !isDueBy(requests.first(), deadlineMillis))
+        && readAhead.countBytes() - loadingBytes < MAX_UNSENT_BYTES;
+  }
+
+  /** Returns whether a query's request waits, is being loaded, or has been loaded and not sent. */
+  boolean isUsedByQueries() {
+    return queryBytes > 0 || readAhead.countBytes() > 0;
+  }
+
+  /**
+   * Removes the movable requests for {@code file} up to {@code deadlineMillis}, and the later ones
+   * that would share their reads. Those that this disk is about to start stay.
+   */
+  List<Request> removeMovableRequests(BlobKey file, long deadlineMillis, Predicate<T> isMovable) {
+    Request firstMovable = findRequestAfter(MIN_MOVED_WAIT_MILLIS);
+    if (firstMovable == null || !byFile.containsKey(file)) {
+      return List.of();
+    }
+    List<Request> candidates =
+        byFile.get(file).tailSet(firstMovable).stream()
+            .filter(request -> isMovable.test(request.attachment))
+            .toList();
+    List<Request> moved = new ArrayList<>();
+    candidates.stream().filter(request -> isDueBy(request, deadlineMillis)).forEach(moved::add);
+    if (!moved.isEmpty()) {
+      batchPlanner.addFreeRequests(moved, candidates);
+    }
+    moved.forEach(this::cancelRequest);
+    return moved;
+  }
+
+  private boolean isDueBy(Request request, long deadlineMillis) {
+    return request.demand.deadlineMillis()
+        <= deadlineMillis + BatchPlanner.DEADLINE_TOLERANCE_MILLIS;
+  }
+
+  /** Returns the first request of a query that is expected to wait for {@code waitMillis}. */
+  private @Nullable Request findRequestAfter(long waitMillis) {
+    double remainingReadCount = (double) (waitMillis * 1000) / getMicrosPerEstimatedRead();
+    for (Request request : getRequests(IoClass.QUERY)) {
+      if (remainingReadCount <= 0) {
+        return request;
+      }
+      remainingReadCount -= request.demand.readCount();
+    }
+    return null;
+  }
+
+  private double getMicrosPerEstimatedRead() {
+    long readMicros = statistics.getMeanReadNanos(nanoClock.getAsLong()) / 1000;
+    return readsPerEstimate * (double) (readMicros > 0 ? readMicros : SEEK_MICROS);
+  }
+
   /** Returns the next batch, or null if none may start now. */
   @Nullable Batch startBatch() {
     if (byArrival.isEmpty() || batches.size() >= MAX_RUNNING_BATCHES) {
@@ -314,9 +386,7 @@ final class DiskScheduler<T> {
       stallMillis = Math.max(stallMillis, batchMillis >= STALLED_MILLIS ? batchMillis : 0);
     }
     long readMicros = statistics.getMeanReadNanos(nowNanos) / 1000;
-    double backlogMicros =
-        readsPerEstimate * (double) (queryReadCount * (readMicros > 0 ? readMicros : SEEK_MICROS));
-    long backlogMillis = (long) (backlogMicros / 1000);
+    long backlogMillis = (long) ((double) queryReadCount * getMicrosPerEstimatedRead() / 1000);
     return new Status(
         byArrival.size(),
         queryBytes,

@@ -29,7 +29,7 @@ final class ReadAheadBudget {
     return countBytes() < MAX_BYTES_IN_BATCH;
   }
 
-  private long countBytes() {
+  long countBytes() {
     long byteCount = 0;
     for (Map.Entry<InboundCall.Client, Long> entry : bytesByClient.entrySet()) {
       byteCount += entry.getKey().isBlocked() ? 0 : entry.getValue();

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Serves READ_BLOBS without a disk access on the network thread. A read of tiles first waits for
  * the link, and is sent then if the page cache has it. Otherwise it waits for the disk, and for the
- * link again. Slice packs do not wait for the link.
+ * link again. While queries use the disk, a miss skips the first wait. Slice packs do not wait for
+ * the link.
  */
 final class ReadHandler implements Transport.Handler<ReadBlobsRequest, ReadBlobsResponse> {
   /** Loaded pages that have waited longer for the link may have been evicted. */
@@ -58,7 +59,7 @@ final class ReadHandler implements Transport.Handler<ReadBlobsRequest, ReadBlobs
     }
     Read read = new Read(new ReadRequest(request.message()), call);
     call.setCancelAction(read::cancel);
-    read.awaitLink();
+    read.start();
     return read.result;
   }
 
@@ -98,7 +99,29 @@ final class ReadHandler implements Transport.Handler<ReadBlobsRequest, ReadBlobs
       deadlineMillis = context.loop().getMillis() + request.message.getRemainingMillis();
     }
 
-    void awaitLink() {
+    /**
+     * While the disk is in use, a miss joins its queue at once. Behind a full link it could neither
+     * share reads nor move to another replica; see journal/moving-reads.md.
+     */
+    void start() {
+      if (request.getIoClass() == IoClass.QUERY
+          && request.isForTiles()
+          && context.diskQueue().isUsedByQueries()
+          && !isCached()) {
+        awaitDisk();
+      } else {
+        awaitLink();
+      }
+    }
+
+    private boolean isCached() {
+      try (OpenRanges cached =
+          context.store().openCached(request.selectRanges(_ -> true).ranges())) {
+        return cached != null;
+      }
+    }
+
+    private void awaitLink() {
       if (!request.isForTiles() || request.byteCount == 0) {
         proceed(true);
         return;
@@ -172,10 +195,14 @@ final class ReadHandler implements Transport.Handler<ReadBlobsRequest, ReadBlobs
           context
               .diskQueue()
               .loadRanges(
-                  request.createDemand(deadlineMillis, call.getClient()), this::listUsableRanges);
+                  request.createDemand(deadlineMillis, call.getClient()),
+                  request.message.getIsMovable(),
+                  this::listUsableRanges);
       load.whenCompleteAsync(
           (loaded, failure) -> {
-            if (failure != null) {
+            if (failure instanceof ReadMovedException) {
+              result.complete(Envelope.of(createResponse().setIsMoved(true).build()));
+            } else if (failure != null) {
               result.completeExceptionally(failure);
             } else if (result.isDone()) {
               loaded.close();

@@ -12,6 +12,8 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import io.kelvin.protocol.BlobMethods;
 import io.kelvin.protocol.proto.AdmitBlobRequest;
 import io.kelvin.protocol.proto.CopyBlobRequest;
+import io.kelvin.protocol.proto.DiskPosition;
+import io.kelvin.protocol.proto.MoveReadsRequest;
 import io.kelvin.protocol.proto.ReadBlobFileRequest;
 import io.kelvin.protocol.proto.ReadBlobsRequest;
 import io.kelvin.protocol.proto.ReadBlobsResponse;
@@ -98,6 +100,34 @@ class ColdReadTest {
         }
       }
     }
+  }
+
+  @Test
+  void movableRequestLeavesABusyDisk() throws Exception {
+    BlobKey key = addTile(40);
+    BlobKey otherKey = addTile(41);
+    evictTiles();
+    DiskPosition position = DiskPosition.newBuilder().setRemainingMillis(60_000).build();
+    reader.call(node, BlobMethods.AWAIT_DISK_POSITION, position).join();
+    hangDiskThreads();
+    IntStream.range(0, 20).forEach(_ -> readTile(otherKey, 10));
+    ReadBlobsRequest.Builder request =
+        ReadBlobsRequest.newBuilder()
+            .setKind(BLOB_KIND_TILE)
+            .setRemainingMillis(30_000)
+            .addIds(key.id())
+            .addOffsets(0)
+            .addLengths(10);
+    var pinned = reader.call(node, BlobMethods.READ_BLOBS, request.build());
+    var movable = reader.call(node, BlobMethods.READ_BLOBS, request.setIsMovable(true).build());
+    waitUntil(response -> response.getDiskWaitingBytes() == 10L * (DiskQueue.THREAD_COUNT + 22));
+    var turn = reader.call(node, BlobMethods.AWAIT_DISK_POSITION, position);
+    MoveReadsRequest move =
+        MoveReadsRequest.newBuilder().setBlobId(key.id()).setPosition(position).build();
+    reader.call(node, BlobMethods.MOVE_READS, move).join();
+    assertTrue(movable.join().getIsMoved());
+    assertFalse(pinned.isDone());
+    assertFalse(turn.isDone());
   }
 
   @Test

@@ -212,6 +212,48 @@ class DiskSchedulerTest {
   }
 
   @Test
+  void diskHasPassedADeadlineOnceOnlyLaterRequestsWait() {
+    addQuery("early", 1_000);
+    addQuery("late", 9_000);
+    assertTrue(scheduler.hasPassed(0));
+    assertFalse(scheduler.hasPassed(1_000));
+    assertNotNull(scheduler.startBatch());
+    assertTrue(scheduler.hasPassed(1_000));
+    assertFalse(scheduler.hasPassed(9_000));
+  }
+
+  @Test
+  void diskWhoseLinkIsBehindHasPassedNoDeadline() {
+    addRequest("large", IoClass.QUERY, 0, new Client(), 0, (int) DiskScheduler.MAX_UNSENT_BYTES);
+    startBatches();
+    assertTrue(scheduler.hasPassed(1_000));
+    DiskScheduler<String>.Batch batch = loadBatch();
+    assertFalse(scheduler.hasPassed(1_000));
+    assertTrue(scheduler.isUsedByQueries());
+    batch.requests.forEach(scheduler::releaseRequest);
+    assertTrue(scheduler.hasPassed(1_000));
+    assertFalse(scheduler.isUsedByQueries());
+  }
+
+  @Test
+  void moveTakesTheDueRequestsOfAFileAndThoseThatShareTheirReads() {
+    addRead("next", 0, 0, 600);
+    IntStream.range(0, 10).forEach(_ -> addQuery("other file", 1));
+    addRead("due", 2, 4_000, 600);
+    addRead("pinned", 2, 8_000, 600);
+    addRead("sharing", 5_000, 4_100, 100);
+    addRead("later", 5_000, 20_000, 600);
+    BlobKey file = new BlobKey(BLOB_KIND_TILE, 0, 0);
+    assertEquals(
+        List.of("due", "sharing"),
+        getNames(scheduler.removeMovableRequests(file, 2, name -> !name.equals("pinned"))));
+    assertEquals(
+        List.of("next", "pinned", "later"),
+        serveAll().stream().filter(name -> !name.equals("other file")).toList());
+    assertEquals(0, scheduler.getStatus().queryBytes());
+  }
+
+  @Test
   void fullQueueDropsTheLatestDeadline() {
     List<String> dropped = new ArrayList<>();
     for (int deadline : new int[] {1, 3, 2, 0}) {

@@ -77,8 +77,9 @@ final class Replica {
     return getDiskBacklogMillis() > getLinkBacklogMillis();
   }
 
+  /** While requests wait for the disk, they must meet in its queue even if the link is behind. */
   boolean isLinkBound() {
-    return !isDiskBound() && getLinkBacklogMillis() > BASE_LATENCY_MILLIS;
+    return getDiskBacklogMillis() == 0 && getLinkBacklogMillis() > BASE_LATENCY_MILLIS;
   }
 
   /** The disk and the link work at the same time. */

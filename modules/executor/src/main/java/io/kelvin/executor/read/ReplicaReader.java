@@ -101,6 +101,11 @@ final class ReplicaReader {
     return watcher.getReplica(address);
   }
 
+  /** Returns 0 for a healthy replica, and more for a worse one. */
+  private int rankHealth(Replica replica) {
+    return peers.isSuspected(replica.address) ? 2 : replica.isOverdue(loop.getMillis()) ? 1 : 0;
+  }
+
   /** One batch of a job's ranges. The bytes are valid until it is closed. */
   final class Reads implements AutoCloseable {
     private final long probeTimeoutMillis;
@@ -118,6 +123,7 @@ final class ReplicaReader {
     private final CompletableFuture<Void> completion = new CompletableFuture<>();
     private final long deadlineMillis;
     private final Set<Request> pendingRequests = new LinkedHashSet<>();
+    private final ReadMover mover;
     private long freeBytes = Long.MAX_VALUE;
 
     /** If set, it gets the bytes, and the ranges get no contents. */
@@ -131,6 +137,7 @@ final class ReplicaReader {
     Reads(long deadlineMillis, long probeTimeoutMillis) {
       this.probeTimeoutMillis = probeTimeoutMillis;
       this.deadlineMillis = deadlineMillis;
+      mover = new ReadMover(loop, transport, deadlineMillis, pendingRequests);
     }
 
     /** Includes the bytes of pending requests, so a hedged range counts twice. */
@@ -267,8 +274,7 @@ final class ReplicaReader {
       List<Replica> healthiest = new ArrayList<>();
       int bestRank = Integer.MAX_VALUE;
       for (Replica replica : range.getUsableReplicas()) {
-        int rank =
-            peers.isSuspected(replica.address) ? 2 : replica.isOverdue(loop.getMillis()) ? 1 : 0;
+        int rank = 2 * rankHealth(replica) + (replica == range.movedReplica ? 1 : 0);
         if (replica != range.overdueReplica && rank <= bestRank) {
           if (rank < bestRank) {
             healthiest.clear();
@@ -317,7 +323,7 @@ final class ReplicaReader {
   }
 
   /** One READ_BLOBS call. */
-  private final class Request implements ReplicaWatcher.Request {
+  private final class Request implements ReplicaWatcher.Request, ReadMover.Request {
     private final Reads reads;
     private final Replica replica;
     private final long sendMillis = loop.getMillis();
@@ -329,6 +335,7 @@ final class ReplicaReader {
     private int pendingBytes;
 
     private boolean isResend;
+    private boolean isMovable;
     private @Nullable CompletableFuture<Envelope<ReadBlobsResponse>> call;
 
     /** Whether a stall of the replica fails this request. A resend has the original's value. */
@@ -357,6 +364,22 @@ final class ReplicaReader {
       return reads.probeTimeoutMillis;
     }
 
+    @Override
+    public long getBlobId() {
+      return ranges.getFirst().tile.blobId;
+    }
+
+    @Override
+    public List<Replica> listMoveTargets() {
+      return isMovable ? listAlternatives(ranges.getFirst()) : List.of();
+    }
+
+    private List<Replica> listAlternatives(TileRange range) {
+      return range.getUsableReplicas().stream()
+          .filter(other -> other != replica && rankHealth(other) == 0)
+          .toList();
+    }
+
     boolean hasCapacity(TileRange range) {
       return ranges.size() < MAX_REQUEST_RANGES
           && storedBytes + range.remainingUnitBytes <= MAX_REQUEST_BYTES
@@ -383,9 +406,17 @@ final class ReplicaReader {
           ranges.getFirst() instanceof TileRange.Index
               ? Integer.MIN_VALUE
               : Math.clamp(reads.deadlineMillis - sendMillis, Integer.MIN_VALUE, Integer.MAX_VALUE);
+      isMovable =
+          !(ranges.getFirst() instanceof TileRange.Index)
+              && ranges.getFirst().tile == ranges.getLast().tile
+              && !listAlternatives(ranges.getFirst()).isEmpty();
+      if (isMovable) {
+        reads.mover.scheduleCheck();
+      }
       ReadBlobsRequest.Builder message =
           ReadBlobsRequest.newBuilder()
               .setKind(BlobKind.BLOB_KIND_TILE)
+              .setIsMovable(isMovable)
               .setRemainingMillis(remainingMillis);
       for (TileRange range : ranges) {
         hasAlternative &= isResend || range.getUsableReplicas().size() > 1;
@@ -424,6 +455,10 @@ final class ReplicaReader {
 
     /** Runs on the thread that received the bytes, whose cache still holds them. */
     private void verifyResponse(Envelope<ReadBlobsResponse> response) {
+      if (response.message().getIsMoved()) {
+        ranges.forEach(range -> outcomes.add(() -> moveRange(range)));
+        return;
+      }
       ByteBuffer buffer = response.payload().getBuffer();
       List<Integer> missingIndices = response.message().getMissingRangeIndicesList();
       List<Integer> selectedLengths = response.message().getSelectedLengthsList();
@@ -558,6 +593,11 @@ final class ReplicaReader {
       copy.hasAlternative = hasAlternative;
       unreadRanges.forEach(copy::addRange);
       copy.send();
+    }
+
+    private void moveRange(TileRange range) {
+      range.movedReplica = replica;
+      requeueRange(range);
     }
 
     private void retryMissingRange(TileRange range) {

@@ -43,6 +43,9 @@ abstract sealed class TileRange {
   /** The replica whose request is overdue and pending, while the range is hedged at another. */
   @Nullable Replica overdueReplica;
 
+  /** The replica that last returned the range's request, because another one was ahead. */
+  @Nullable Replica movedReplica;
+
   /** The replicas whose bytes failed their checksum. They can have the tile's other ranges. */
   private List<Replica> corruptReplicas = List.of();
 

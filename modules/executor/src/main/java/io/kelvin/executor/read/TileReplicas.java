@@ -16,7 +16,7 @@ final class TileReplicas {
   private static final long GOLDEN_RATIO_STEP = 0x9E37_79B9_7F4A_7C15L;
 
   /** Differences of backlog well below this hardly affect the choice of a disk. */
-  private static final double BASE_BACKLOG_MILLIS = 200;
+  private static final double BASE_BACKLOG_MILLIS = 1_000;
 
   final long blobId;
 

@@ -176,6 +176,30 @@ class DiskLoadTest {
   }
 
   @Test
+  void waitingReadsMoveToTheDiskThatIsAhead() {
+    nodes.forEach(FakeStorage::enableMoves);
+    int earlierReadCount = 0;
+    for (int deepIndex = 0; deepIndex < 2; deepIndex++) {
+      queueReads(nodes.get(deepIndex), 500);
+      queueReads(nodes.get(1 - deepIndex), 50);
+      CompletableFuture<?> read = readTile(0, 1);
+      clock.runUntil(read::isDone, 1_000);
+      read.resultNow();
+      clock.runFor(60_000);
+      assertEquals(++earlierReadCount, countTileReads());
+    }
+  }
+
+  @Test
+  void readOfTheLastReplicaStaysInItsQueue() {
+    nodes.forEach(FakeStorage::enableMoves);
+    queueReads(nodes.getFirst(), 500);
+    CompletableFuture<?> read = readTile(0);
+    assertTrue(clock.runUntil(read::isDone, 6_000) > 4_000);
+    read.resultNow();
+  }
+
+  @Test
   void refusalsByTheHungLastReplicaAreNotRetriedForever() {
     nodes.getFirst().disk.isHung = true;
     queueReads(nodes.getFirst(), 1);

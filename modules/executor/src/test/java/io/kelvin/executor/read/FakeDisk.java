@@ -48,6 +48,17 @@ final class FakeDisk {
     return read.end();
   }
 
+  /** Returns whether the read with the result {@code load} was waiting. It then never ends. */
+  boolean removeRead(CompletableFuture<?> load) {
+    for (Read read : waitingReads) {
+      if (read.end().equals(load)) {
+        waitingBytes -= read.byteCount();
+        return waitingReads.remove(read);
+      }
+    }
+    return false;
+  }
+
   ReadBlobsResponse.Builder describeLoad() {
     return ReadBlobsResponse.newBuilder()
         .setDiskWaitingBytes(waitingBytes)

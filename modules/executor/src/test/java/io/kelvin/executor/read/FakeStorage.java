@@ -28,6 +28,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -57,6 +58,8 @@ public final class FakeStorage {
   long headerIdOffset;
 
   private final FakeLoop clock;
+  private final Transport transport;
+  private final Map<CompletableFuture<?>, Runnable> moveActionsByLoad = new LinkedHashMap<>();
   private final Map<String, Connection> connections = new HashMap<>();
   private final IdentityHashMap<Object, String> callersByRequest = new IdentityHashMap<>();
 
@@ -75,7 +78,7 @@ public final class FakeStorage {
             }
           }
         });
-    Transport transport = network.connect(address, clock);
+    transport = network.connect(address, clock);
     transport.register(BlobMethods.PING, clock, CompletableFuture::completedFuture);
     transport.register(
         BlobMethods.VERIFY_BLOB,
@@ -85,6 +88,28 @@ public final class FakeStorage {
           return CompletableFuture.completedFuture(Empty.getDefaultInstance());
         });
     transport.register(BlobMethods.READ_BLOBS, request -> read(request.message()));
+  }
+
+  /** Without this, the node is one of release 0.6.0, which moves no reads. */
+  void enableMoves() {
+    transport.register(BlobMethods.AWAIT_DISK_POSITION, clock, _ -> awaitIdleDisk());
+    transport.register(
+        BlobMethods.MOVE_READS,
+        clock,
+        _ -> {
+          moveActionsByLoad.forEach(
+              (load, move) -> {
+                if (disk.removeRead(load)) {
+                  move.run();
+                }
+              });
+          moveActionsByLoad.clear();
+          return CompletableFuture.completedFuture(Empty.getDefaultInstance());
+        });
+  }
+
+  private CompletableFuture<Empty> awaitIdleDisk() {
+    return disk.loadBytes(0).thenApply(_ -> Empty.getDefaultInstance());
   }
 
   /** The connection of one reader. */
@@ -121,6 +146,7 @@ public final class FakeStorage {
   private CompletableFuture<Envelope<ReadBlobsResponse>> read(ReadBlobsRequest request) {
     int byteCount = request.getLengthsList().stream().mapToInt(length -> length).sum();
     CompletableFuture<Boolean> end = new CompletableFuture<>();
+    CompletableFuture<Envelope<ReadBlobsResponse>> moved = new CompletableFuture<>();
     if (byteCount == 0) {
       clock.schedule(occupyLink(0), () -> end.complete(true));
     } else {
@@ -129,8 +155,12 @@ public final class FakeStorage {
           connections.computeIfAbsent(callersByRequest.remove(request), _ -> new Connection());
       SendQueue.Demand demand =
           new SendQueue.Demand(byteCount, request.getRemainingMillis(), false);
-      disk.loadBytes(byteCount)
-          .thenRun(() -> connection.submitRequest(demand, end::complete))
+      CompletableFuture<Void> load = disk.loadBytes(byteCount);
+      if (request.getIsMovable() && !load.isDone()) {
+        moveActionsByLoad.put(
+            load, () -> moved.complete(Envelope.of(disk.describeLoad().setIsMoved(true).build())));
+      }
+      load.thenRun(() -> connection.submitRequest(demand, end::complete))
           .whenComplete(
               (_, failure) -> {
                 if (failure != null) {
@@ -140,19 +170,20 @@ public final class FakeStorage {
     }
     SendQueue.Load arrivalLoad = queue.getLoad();
     return end.thenApply(
-        isSent -> {
-          if (!isSent) {
-            throw new KelvinException(ErrorCode.REFUSED, "the request waited too long");
-          }
-          SendQueue.Load load = byteCount == 0 ? arrivalLoad : queue.getLoad();
-          return createResponse(
-              disk.describeLoad()
-                  .setWaitingBytes(load.waitingBytes())
-                  .setUnacknowledgedBytes(load.unacknowledgedBytes())
-                  .setBytesPerMilli(load.bytesPerMilli()),
-              request,
-              byteCount);
-        });
+            isSent -> {
+              if (!isSent) {
+                throw new KelvinException(ErrorCode.REFUSED, "the request waited too long");
+              }
+              SendQueue.Load load = byteCount == 0 ? arrivalLoad : queue.getLoad();
+              return createResponse(
+                  disk.describeLoad()
+                      .setWaitingBytes(load.waitingBytes())
+                      .setUnacknowledgedBytes(load.unacknowledgedBytes())
+                      .setBytesPerMilli(load.bytesPerMilli()),
+                  request,
+                  byteCount);
+            })
+        .applyToEither(moved, response -> response);
   }
 
   private Envelope<ReadBlobsResponse> createResponse(
