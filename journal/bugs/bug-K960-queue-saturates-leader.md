@@ -1,0 +1,11 @@
+# K960: a long admission queue saturates the leader
+
+**Found by** a burst of 120 queries on 243 machines, with an [admission rule](../overload-order.md) that kept about 55 of them waiting.
+
+**Symptom.** For 30 s the leader's loop used a whole core, `/metrics` took 8 s, and finished queries were published 25 s late. The burst took 102 s instead of 78.
+
+**Cause.** A pass over the queue sorts the compute nodes for each waiter. Every call started a pass, and each waiter repeats its call once a second, so the work was quadratic in the queue's length.
+
+**Fix.** While more than 16 queries wait, only the periodic pass runs, ten times a second. A grant from such a queue is up to 100 ms later.
+
+**Test.** `AdmissionTest.longQueueIsScheduledPeriodicallyAndNotOnEveryCall`.

@@ -1,0 +1,1 @@
+# Moving reads between replicas
