@@ -374,6 +374,34 @@ class AdmissionTest {
     assertEquals(Set.of(1L, 2L, 3L), grants.keySet());
   }
 
+  @Test
+  void largeQueryLeavesMemoryToTheSmallOnesOfABurst() {
+    reserveSmallQueries(16);
+    reserve(createRequest(100, 4, CAPACITY * 3 / 4, 1).setScannedReadingsPerCore(1e7), "a");
+    runScheduler(60_000);
+    assertFalse(grants.containsKey(100L));
+    reserve(createRequest(101, 4, CAPACITY / 2, 1).setScannedReadingsPerCore(1e5), "a");
+    assertTrue(grants.containsKey(101L));
+    admission.releaseQuery(101);
+    reserve(createRequest(102, 4, CAPACITY / 8, 1).setScannedReadingsPerCore(1e7), "a");
+    assertTrue(grants.containsKey(102L));
+    runScheduler(61_000);
+    assertTrue(grants.containsKey(100L));
+  }
+
+  @Test
+  void largeQueryTakesTheMemoryBesideFewSmallOnes() {
+    reserveSmallQueries(15);
+    reserve(createRequest(100, 4, CAPACITY * 3 / 4, 1).setScannedReadingsPerCore(1e7), "a");
+    assertTrue(grants.containsKey(100L));
+  }
+
+  private void reserveSmallQueries(int queryCount) {
+    for (int queryId = 1; queryId <= queryCount; queryId++) {
+      reserve(createRequest(queryId, 4, 1_000, 1).setScannedReadingsPerCore(1e5), "a");
+    }
+  }
+
   private void runScheduler(long millis) {
     loop.runFor(millis);
     admission.scheduleQueue();

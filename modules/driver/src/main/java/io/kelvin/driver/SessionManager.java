@@ -327,6 +327,7 @@ final class SessionManager {
             .setFloorBytesPerNode(plan.getFloorBytes(largestSliceBytes))
             .addAllPreferredNodeIds(plan.preferredNodeIds())
             .setPredictedCoreSeconds(plan.prediction().coreSeconds())
+            .setScannedReadingsPerCore(openRequest.getScannedReadingsPerCore())
             .addAllExcludedNodeIds(
                 histories.keySet().stream()
                     .filter(nodeId -> isExcludedAsSuspect(nodeId) || isKeptOut(nodeId))

@@ -44,6 +44,14 @@ public final class Admission {
 
   private static final int MAX_SHORT_QUEUE_LENGTH = 16;
 
+  /** Beside this many smaller queries, a query pre-reserves no memory, and leaves headroom. */
+  private static final int MIN_SMALLER_QUERY_COUNT = 16;
+
+  private static final long MAX_YIELD_MILLIS = 120_000;
+
+  /** Allows a fifth fewer nodes, since the nodes of popular regions fill first. */
+  private static final double MAX_SLOWDOWN_WHILE_YIELDING = 0.35;
+
   /** A pass examines this many requests from the head of the queue. */
   private static final int MAX_EXAMINED_COUNT = 128;
 
@@ -71,7 +79,8 @@ public final class Admission {
    */
   public record QueueStatus(int position, String reason) {}
 
-  record RunningQuery(String user, double coreSeconds, long predictedEndMillis) {}
+  record RunningQuery(
+      String user, double coreSeconds, double scannedReadingsPerCore, long predictedEndMillis) {}
 
   private static final class Waiter {
     final String user;
@@ -133,7 +142,8 @@ public final class Admission {
   /** Records a query that holds memory under a grant of an earlier leader. */
   public void recordRunningQuery(long queryId, String user) {
     if (!waiters.containsKey(queryId)) {
-      runningQueries.putIfAbsent(queryId, new RunningQuery(user, 0, loop.getMillis()));
+      runningQueries.putIfAbsent(
+          queryId, new RunningQuery(user, 0, Double.POSITIVE_INFINITY, loop.getMillis()));
     }
   }
 
@@ -345,6 +355,17 @@ public final class Admission {
           continue;
         }
       }
+      if (yieldsToSmallerQueries(waiter)) {
+        MemoryPool.Offer spareOffer =
+            pool.findOfferWithinHeadroom(request, waiter.driverNodeId, mayBackfill);
+        if (spareOffer != null && spareOffer.slowdown() <= MAX_SLOWDOWN_WHILE_YIELDING) {
+          grantOffer(waiter, pool, spareOffer, replies);
+        } else {
+          waiter.status =
+              new QueueStatus(++position, "waiting for smaller queries, which go first");
+        }
+        continue;
+      }
       if (offer != null
           && (waiter.hasPreempted
               || offer.slowdown() * durationMillis <= estimateWaitMillis(waiter))) {
@@ -369,6 +390,20 @@ public final class Admission {
                 mayBeOvertaken ? request.getPredictedCoreSeconds() / OVERTAKING_RATIO : 0);
       }
     }
+  }
+
+  /**
+   * Overloaded nodes run the smaller queries first, so this one would hold memory without
+   * advancing, and later small ones would wait for its end. See journal/overload-order.md.
+   */
+  private boolean yieldsToSmallerQueries(Waiter waiter) {
+    double size = waiter.request.getScannedReadingsPerCore();
+    return !waiter.hasPreempted
+        && loop.getMillis() - waiter.acceptMillis < MAX_YIELD_MILLIS
+        && runningQueries.values().stream()
+                .filter(query -> query.scannedReadingsPerCore() < size)
+                .count()
+            >= MIN_SMALLER_QUERY_COUNT;
   }
 
   /** Returns the queries to preempt if {@code offer} is null or far slower than a full grant. */
@@ -476,7 +511,9 @@ public final class Admission {
     long endMillis = loop.getMillis() + toDurationMillis(coreSeconds, Math.max(1, coreCount));
     waiters.remove(waiter.request.getQueryId());
     runningQueries.putIfAbsent(
-        waiter.request.getQueryId(), new RunningQuery(waiter.user, coreSeconds, endMillis));
+        waiter.request.getQueryId(),
+        new RunningQuery(
+            waiter.user, coreSeconds, waiter.request.getScannedReadingsPerCore(), endMillis));
     replies.add(() -> waiter.response.complete(grant));
   }
 

@@ -23,6 +23,8 @@ final class MemoryPool {
   /** A query that can run in passes leaves this fraction of the free memory to later queries. */
   private static final int HEADROOM_DIVISOR = 8;
 
+  private static final int OVERLOAD_HEADROOM_DIVISOR = 3;
+
   /**
    * A possible grant.
    *
@@ -229,6 +231,15 @@ final class MemoryPool {
             .limit(bestCount)
             .toList();
     return new Offer(chosen, bytes, bestSlowdown);
+  }
+
+  /** Like {@link #findOffer}, but leaves room on every node for the small queries of a burst. */
+  @Nullable Offer findOfferWithinHeadroom(
+      ReserveMemoryRequest request, String driverNodeId, boolean mayBackfill) {
+    nodes.forEach(node -> node.freeBytes -= node.capacityBytes / OVERLOAD_HEADROOM_DIVISOR);
+    Offer offer = findOffer(request, driverNodeId, mayBackfill);
+    nodes.forEach(node -> node.freeBytes += node.capacityBytes / OVERLOAD_HEADROOM_DIVISOR);
+    return offer;
   }
 
   void addFreeBytes(ToLongFunction<String> bytesByNodeId) {
