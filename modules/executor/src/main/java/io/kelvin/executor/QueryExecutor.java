@@ -56,6 +56,10 @@ public final class QueryExecutor {
   private final Contributions contributions;
   private final TaskScheduler<TaskRun> scheduler;
   private final OverloadOrder overloadOrder = new OverloadOrder();
+
+  /** A node with few queries shares the disks with the others, so it must rank its reads alike. */
+  private int clusterQueryCount;
+
   private final Map<Long, DriverChannel> channels = new LinkedHashMap<>();
 
   /** By query, the latest session that has ended. A delayed request must not open it again. */
@@ -122,6 +126,8 @@ public final class QueryExecutor {
   public void acceptHeartbeatResponse(HeartbeatResponse response) {
     response.getEndedQueryIdsList().forEach(this::endQuery);
     resources.chunkSource().setStorageLatenessMillis(response.getStorageLatenessMillis());
+    clusterQueryCount = response.getRunningQueryCount();
+    updateOverloadOrder();
   }
 
   /**
@@ -296,7 +302,7 @@ public final class QueryExecutor {
    * keep their deadlines, because the backlog is then short.
    */
   private void updateOverloadOrder() {
-    if (overloadOrder.updateQueryCount(channels.size())) {
+    if (overloadOrder.updateQueryCount(Math.max(channels.size(), clusterQueryCount))) {
       scheduler.submitBatch(
           () -> {
             List<TaskRun> runs = scheduler.streamWaitingTasks().toList().reversed();

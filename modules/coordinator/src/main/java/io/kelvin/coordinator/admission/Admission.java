@@ -223,6 +223,10 @@ public final class Admission {
         .orElse(0);
   }
 
+  public int getRunningQueryCount() {
+    return runningQueries.size();
+  }
+
   public boolean hasWaitingQueries() {
     return !waiters.isEmpty();
   }

@@ -230,6 +230,7 @@ public record LeaderServices(
       HeartbeatRequest request, Node node, List<Long> endedQueryIds) {
     return HeartbeatResponse.newBuilder()
         .addAllEndedQueryIds(endedQueryIds)
+        .setRunningQueryCount(admission.getRunningQueryCount())
         .setStorageLatenessMillis((int) membership.getStorageLatenessMillis())
         .setRewriteReserveBytes(replication.getSegmentPlacement().getReserveBytes(node))
         .addAllStorageProbeAddresses(membership.listStorageProbeAddresses(node))

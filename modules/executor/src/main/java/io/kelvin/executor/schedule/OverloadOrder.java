@@ -1,7 +1,7 @@
 package io.kelvin.executor.schedule;
 
 /**
- * Orders a node's queries by size while it has many. In order of arrival every query waits for the
+ * Orders a node's queries by size while the cluster has many. In order of arrival every query waits for the
  * whole backlog, which gives the lowest p95 only while that is short. The order is an offset to the
  * deadlines of {@link QueryPriority}, so every queue follows it, and it is bounded, so nothing
  * starves. See journal/overload-order.md. Confined to the event loop.
@@ -29,7 +29,7 @@ public final class OverloadOrder {
     return isOverloaded;
   }
 
-  /** Takes the number of queries on the node, and returns whether the offsets have changed. */
+  /** Takes the number of running queries, and returns whether the offsets have changed. */
   public boolean updateQueryCount(int queryCount) {
     boolean wasOverloaded = isOverloaded;
     isOverloaded =
