@@ -5,8 +5,10 @@
 - **Observed.** The 11 nodes and 12 query clients had 1.9 cores on average. The first queries took 30 s, and after each restart none ended for about 40 s.
   The queries in passes recomputed lost slices after each restart, and then waited for memory. The last batch of 5.5 MB took 57 s.
   On six cores of a busy machine the longest query took 49 s, and the longest compaction 62 s.
+  In a later run the second restart took 36 s. A write that had committed just before it got no reply within the client's 60 s, and failed with `timeout`.
 - **Cause.** Not established. The scenario cuts the power when the compaction advances, which it does slowly under queries, so both losses fall within the first operations.
   Whether waits for memory add to the lack of CPU is unknown, and 0.6.0 was not compared.
 - **Rejected.** Only giving the scenario more cores. A second reader (a model) objected that this can hide starvation.
 - **Tests.** `known_bugs/test_starved_restarts.py` runs the scenario on shared cores, where timeouts are an expected failure and any other violation is a failure.
+  The tile of a write that timed out may have either state.
   `scenarios/lose_power_during_compaction` runs it on six cores, and tolerates nothing.
