@@ -35,6 +35,8 @@ A snapshot from that version on cannot be queried until the last tile has ended.
 deletion's version; otherwise the snapshots between the two would have kept it. The histories of variables only grow at their ends, so they drop a tile at the version of its
 `ContinueDeletion`. The snapshots in between can therefore have a wider result type, or a variable without readings, but have the right tiles.
 
+A second reader (a model) found that [a repeated upload could be lost](bugs/bug-K961-upload-lost-to-pending-deletion.md) meanwhile.
+
 Applying a deletion of 300,000 plain tiles to one catalog, without Raft, took 919, 797 and 566 ms in 293 commands, of which the longest took 28 ms (a load of about 50 on 32 cores).
 Queries wait for that and for the commits. A first attempt gave every tile the same bounds and took 141 and 188 s; stack samples of their ingest showed the one probe sequence that such tiles share in `HandleIndex`.
 

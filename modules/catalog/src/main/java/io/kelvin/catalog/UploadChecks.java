@@ -91,6 +91,8 @@ record UploadChecks(TileTable tiles, VersionHistory history) {
           && !replacesMetadata(commit)
           && !tiles.isLost(latest)
           && !commit.getRestoresCompactedTile()) {
+        // A pending deletion may still end this version, at a catalog version before this upload.
+        BulkDeletion.checkNoPendingDeletion(latest.getSummary(), history.getVersion());
         return latest;
       }
       if (!isSameContent && !commit.getReplace()) {

@@ -91,6 +91,21 @@ class BulkDeletionTest {
   }
 
   @Test
+  void tileThatAPendingDeletionWillEndDoesNotAcknowledgeAnUpload() {
+    IntStream.range(0, 2 * DeletionBatch.MAX_TILE_COUNT)
+        .forEach(index -> catalog.replaceTile("t" + index, "h"));
+    CommitTile upload = catalog.createCommit("t2000", "h").build();
+    startDeletion(Map.of("id_pattern", "*"));
+    continueDeletion();
+    catalog.assertRejected(ErrorCode.UNAVAILABLE, () -> catalog.state.findAcknowledgement(upload));
+    while (!catalog.state.listDatasetsWithPendingDeletion().isEmpty()) {
+      continueDeletion();
+    }
+    assertTrue(
+        catalog.state.findAcknowledgement(catalog.createCommit("t2000", "h").build()).isEmpty());
+  }
+
+  @Test
   void pendingDeletionOfDistantTilesKeepsThoseBetweenThem() {
     IntStream.range(0, 20_000).forEach(index -> catalog.replaceTile("t" + index, "h"));
     TileRecord compacted = catalog.state.findLiveTile(DATASET, "t19999").orElseThrow();

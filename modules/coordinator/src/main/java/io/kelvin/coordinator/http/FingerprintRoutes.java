@@ -64,10 +64,12 @@ final class FingerprintRoutes {
     String dataset = getDatasetName(call);
     Catalog catalog = call.leader().term().getCatalog();
     catalog.checkWritable(dataset);
+    // A tile that a pending deletion will end must not be skipped as unchanged.
+    boolean isDeletionPending = catalog.listDatasetsWithPendingDeletion().contains(dataset);
     List<TileRecord> tiles =
         parseEntries(body, "tile_ids").stream()
             .flatMap(id -> catalog.findLiveTile(dataset, Json.asString(id, "tile_ids")).stream())
-            .filter(tile -> tile.getFingerprint() != 0)
+            .filter(tile -> tile.getFingerprint() != 0 && !isDeletionPending)
             .toList();
     List<Map<String, Object>> descriptions = DatasetRoutes.describeTiles(call, tiles);
     for (int index = 0; index < tiles.size(); index++) {

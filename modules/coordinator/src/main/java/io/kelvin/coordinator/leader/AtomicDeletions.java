@@ -46,7 +46,9 @@ public final class AtomicDeletions {
     resumeDeletions();
     CompletableFuture<Void> running = runsByDataset.get(dataset);
     if (running != null) {
-      return running.thenCompose(_ -> deleteBatches(dataset, requestId, afterVersion, selectBatch));
+      return running
+          .exceptionally(_ -> null)
+          .thenCompose(_ -> deleteBatches(dataset, requestId, afterVersion, selectBatch));
     }
     DeletionBatch batch = selectBatch.apply(afterVersion);
     if (batch.versionBounds().isEmpty() || batch.nextAfterVersion() == null) {
