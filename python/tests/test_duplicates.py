@@ -262,9 +262,12 @@ REPEATING_TILES = {
 }
 
 
+@pytest.mark.parametrize("has_scalar_coordinate", [False, True])
 @pytest.mark.parametrize("kind", REPEATING_TILES)
-def test_repeated_readings_are_a_conflict(archive: Archive, kind: str) -> None:
+def test_repeated_readings_are_a_conflict(archive: Archive, kind: str, has_scalar_coordinate: bool) -> None:
     first, second, shared_count = REPEATING_TILES[kind]
+    if has_scalar_coordinate:
+        first, second = first.assign_coords(cycle=1), second.assign_coords(cycle=2)
     archive.ingest_tiles({"first": first})
     pattern = f'"first".*some of the same readings.*remove the {shared_count} readings? that.*--keep-both'
     archive.assert_conflict({"second": second}, pattern, replace=True)

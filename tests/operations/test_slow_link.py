@@ -16,6 +16,7 @@ QUERY = create_query(width=3600) | {"strategy": "partitioned", "cache": False}
 COMPUTE_COUNT = 3
 MIN_BYTES_PER_NODE = 4_000_000
 """A node reads the input of its slices, or receives their accumulators. The slow link needs 32 s for these bytes."""
+MIN_TRANSFER_SECONDS = 32
 
 
 def run_query(cluster: IsolatedCluster) -> JsonObject:
@@ -37,11 +38,13 @@ def check_slow_link(directory: Path) -> None:
     for _ in range(3):  # The first runs compile the kernels.
         healthy = run_query(cluster)
     assert min(healthy["bytes_read"], healthy["result_bytes"]) >= COMPUTE_COUNT * MIN_BYTES_PER_NODE, healthy
+    assert len(list_node_ids(healthy)) == COMPUTE_COUNT, healthy
     slow_node_id = list_node_ids(healthy)[0]
 
     cluster.network.limit_bandwidth(slow_node_id, "1mbit")
     first = run_query(cluster)
     wait_for(lambda: f"node {slow_node_id} is slow" in cluster.read_logs(), "the leader has found the node slow")
+    assert first["actual_seconds"] < MIN_TRANSFER_SECONDS, "the query has waited for the slow link"
     assert first["result_bytes"] == healthy["result_bytes"]
     assert slow_node_id not in list_node_ids(run_query(cluster))
 
