@@ -82,15 +82,14 @@ class AdmissionTest {
   }
 
   @Test
-  void longQueueIsScheduledPeriodicallyAndNotOnEveryCall() {
+  void repeatedCallsOfALongQueueStartNoPass() {
     for (int queryId = 0; queryId <= 100; queryId++) {
       reserve(createRequest(queryId, 4, CAPACITY, 1), "a");
     }
     passCount = 0;
     loop.runFor(5_000);
-    admission.releaseQuery(0);
     assertEquals(0, passCount);
-    runScheduler(100);
+    admission.releaseQuery(0);
     assertEquals(2, grants.size());
   }
 
@@ -393,6 +392,13 @@ class AdmissionTest {
   void largeQueryTakesTheMemoryBesideFewSmallOnes() {
     reserveSmallQueries(15);
     reserve(createRequest(100, 4, CAPACITY * 3 / 4, 1).setScannedReadingsPerCore(1e7), "a");
+    assertTrue(grants.containsKey(100L));
+  }
+
+  @Test
+  void burstOfOneUserDoesNotHoldBackAnothersLargeQuery() {
+    reserveSmallQueries(16);
+    reserve(createRequest(100, 4, CAPACITY * 3 / 4, 1).setScannedReadingsPerCore(1e7), "b");
     assertTrue(grants.containsKey(100L));
   }
 

@@ -260,7 +260,8 @@ final class DiskScheduler<T> {
             .mapToLong(Request::getHeldBytes)
             .sum();
     return (requests.isEmpty() || !isDueBy(requests.first(), deadlineMillis))
-        && readAhead.countBytes() - loadingBytes < MAX_UNSENT_BYTES;
+        && readAhead.countBytes() - loadingBytes < MAX_UNSENT_BYTES
+        && batches.stream().allMatch(batch -> getStallMillis(batch) < STALLED_MILLIS);
   }
 
   /** Returns whether a query's request waits, is being loaded, or has been loaded and not sent. */

@@ -236,6 +236,14 @@ class DiskSchedulerTest {
   }
 
   @Test
+  void hungDiskHasPassedNoDeadline() {
+    addQuery("hung", 0);
+    startBatches();
+    nowNanos += DiskScheduler.HUNG_MILLIS * 1_000_000;
+    assertFalse(scheduler.hasPassed(1_000));
+  }
+
+  @Test
   void moveTakesTheDueRequestsOfAFileAndThoseThatShareTheirReads() {
     addRead("next", 0, 0, 600);
     IntStream.range(0, 10).forEach(_ -> addQuery("other file", 1));

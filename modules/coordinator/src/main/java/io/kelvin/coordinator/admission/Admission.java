@@ -154,6 +154,7 @@ public final class Admission {
    */
   public CompletableFuture<ReserveMemoryResponse> reserveMemory(
       ReserveMemoryRequest request, String user, String driverNodeId, long ageMillis) {
+    boolean isRepeated = waiters.containsKey(request.getQueryId());
     Waiter waiter =
         waiters.computeIfAbsent(
             request.getQueryId(), _ -> new Waiter(request, user, loop.getMillis(), ageMillis));
@@ -163,7 +164,11 @@ public final class Admission {
     waiter.driverNodeId = driverNodeId;
     waiter.response = response;
     superseded.complete(ReserveMemoryResponse.getDefaultInstance());
-    scheduleShortQueue();
+    // A pass sorts the nodes for each waiter, and each waiter repeats its call every second. The
+    // periodic passes serve those calls; see journal/bugs/bug-K960-queue-saturates-leader.md.
+    if (!isRepeated || waiters.size() <= MAX_SHORT_QUEUE_LENGTH) {
+      scheduleQueue();
+    }
     if (!response.isDone()) {
       loop.schedule(
           HOLD_MILLIS, () -> response.complete(ReserveMemoryResponse.getDefaultInstance()));
@@ -186,7 +191,7 @@ public final class Admission {
       waiter.response.completeExceptionally(
           new KelvinException(ErrorCode.FENCED, "the query has ended"));
     }
-    scheduleShortQueue();
+    scheduleQueue();
   }
 
   /** Takes a heartbeat's reservations, without those of queries that have ended. */
@@ -240,16 +245,6 @@ public final class Admission {
   public @Nullable QueueStatus getQueueStatus(long queryId) {
     Waiter waiter = waiters.get(queryId);
     return waiter == null ? null : waiter.status;
-  }
-
-  /**
-   * A pass sorts the nodes for each waiter, and each waiter repeats its call every second. So a
-   * long queue gets only the periodic passes; see journal/bugs/bug-K960-queue-saturates-leader.md.
-   */
-  private void scheduleShortQueue() {
-    if (waiters.size() <= MAX_SHORT_QUEUE_LENGTH) {
-      scheduleQueue();
-    }
   }
 
   /** Makes every grant that is possible now. Call it periodically too, since deadlines pass. */
@@ -402,12 +397,20 @@ public final class Admission {
    */
   private boolean yieldsToSmallerQueries(Waiter waiter) {
     double size = waiter.request.getScannedReadingsPerCore();
+    // A driver of release 0.6.0 states no size.
+    List<String> users =
+        runningQueries.values().stream()
+            .filter(query -> query.scannedReadingsPerCore() > 0)
+            .filter(query -> query.scannedReadingsPerCore() < size)
+            .map(RunningQuery::user)
+            .toList();
+    // Every other user counts once, so that no user's burst holds back another's query.
+    long smallerCount =
+        users.stream().filter(waiter.user::equals).count()
+            + users.stream().filter(user -> !user.equals(waiter.user)).distinct().count();
     return !waiter.hasPreempted
         && loop.getMillis() - waiter.acceptMillis < MAX_YIELD_MILLIS
-        && runningQueries.values().stream()
-                .filter(query -> query.scannedReadingsPerCore() < size)
-                .count()
-            >= MIN_SMALLER_QUERY_COUNT;
+        && smallerCount >= MIN_SMALLER_QUERY_COUNT;
   }
 
   /** Returns the queries to preempt if {@code offer} is null or far slower than a full grant. */

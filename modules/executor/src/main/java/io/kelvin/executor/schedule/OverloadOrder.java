@@ -1,10 +1,10 @@
 package io.kelvin.executor.schedule;
 
 /**
- * Orders a node's queries by size while the cluster has many. In order of arrival every query waits for the
- * whole backlog, which gives the lowest p95 only while that is short. The order is an offset to the
- * deadlines of {@link QueryPriority}, so every queue follows it, and it is bounded, so nothing
- * starves. See journal/overload-order.md. Confined to the event loop.
+ * Orders a node's queries by size while the cluster has many. In order of arrival every query waits
+ * for the whole backlog, which gives the lowest p95 only while that is short. The order is an
+ * offset to the deadlines of {@link QueryPriority}, so every queue follows it, and it is bounded,
+ * so nothing starves. See journal/overload-order.md. Confined to the event loop.
  */
 public final class OverloadOrder {
   /** An overload begins above this many queries. */

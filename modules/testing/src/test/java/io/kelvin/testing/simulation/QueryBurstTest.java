@@ -2,12 +2,15 @@ package io.kelvin.testing.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.protobuf.MessageLite;
 import io.kelvin.fakes.FakeNetwork;
 import io.kelvin.protocol.BlobMethods;
+import io.kelvin.protocol.proto.HeartbeatResponse;
 import io.kelvin.protocol.proto.ReadBlobsRequest;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -42,11 +45,39 @@ class QueryBurstTest {
   @TempDir Path directory;
 
   private int overloadReadCount;
+  private int maxReportedQueryCount;
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
   void everyQueryIsExactThroughAChangeOfTheOrder(long seed) {
-    SimulatedCluster cluster = new SimulatedCluster(seed, _ -> CONFIGURATION, directory, false);
+    runQueries(new SimulatedCluster(seed, _ -> CONFIGURATION, directory, false), QUERY_COUNT);
+    assertTrue(overloadReadCount > 0);
+    assertTrue(maxReportedQueryCount > QUERY_COUNT / 2);
+  }
+
+  @Test
+  void nodeWithOneQueryFollowsTheLeadersCount() {
+    SimulatedCluster cluster = new SimulatedCluster(1, _ -> CONFIGURATION, directory, false);
+    HeartbeatResponse overload =
+        HeartbeatResponse.newBuilder().setRunningQueryCount(QUERY_COUNT).build();
+    cluster.network.addObserver(
+        new FakeNetwork.Observer() {
+          @Override
+          public void onRequest(FakeNetwork.Call call) {
+            if (isIndexRead(call)) {
+              cluster.clock.schedule(
+                  50,
+                  () ->
+                      cluster.computeNodes.forEach(
+                          node -> node.executor.acceptHeartbeatResponse(overload)));
+            }
+          }
+        });
+    runQueries(cluster, 1);
+    assertTrue(overloadReadCount > 0);
+  }
+
+  private void runQueries(SimulatedCluster cluster, int queryCount) {
     Faults faults = new Faults(cluster);
     WriteLoad writes = new WriteLoad(cluster, faults);
     cluster.start();
@@ -72,10 +103,18 @@ class QueryBurstTest {
               overloadReadCount++;
             }
           }
+
+          @Override
+          public void onResponse(FakeNetwork.Call call, MessageLite response) {
+            if (response instanceof HeartbeatResponse heartbeat) {
+              maxReportedQueryCount =
+                  Math.max(maxReportedQueryCount, heartbeat.getRunningQueryCount());
+            }
+          }
         });
 
     List<QueryClient> clients = new ArrayList<>();
-    for (int index = 0; index < QUERY_COUNT; index++) {
+    for (int index = 0; index < queryCount; index++) {
       TestQuery query = index % 2 == 0 ? DirectedQueries.PARTITIONED : DirectedQueries.REPLICATED;
       clients.add(new QueryClient(cluster, writes, faults, query, "key-" + index));
       clients.getLast().submit(true);
@@ -83,7 +122,6 @@ class QueryBurstTest {
     }
     cluster.clock.runUntil(() -> clients.stream().allMatch(QueryClient::hasEnded), 600_000);
     clients.forEach(QueryClient::checkOutcome);
-    assertTrue(overloadReadCount > 0);
   }
 
   private static boolean isIndexRead(FakeNetwork.Call call) {
