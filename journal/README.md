@@ -26,6 +26,8 @@ One file per design decision, with every option, its numbers and the wrong guess
 - [Bounding a compute node's heap and resident memory](heap-bounds.md)
 - [What locality costs on one machine](one-machine-cost.md)
 - [Where the time goes on 243 machines](observatory.md)
+- [The day's tails on 243 machines](tails-at-full-size.md)
+- [Moving reads between replicas](moving-reads.md)
 - [Where the accumulators' time goes](accumulator-costs.md)
 - [The scan and the compilers on a mixed archive](archive-scan.md)
 - [Mapping from quanta and axes, and comparing packed keys](scan-structure.md)

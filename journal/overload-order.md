@@ -56,8 +56,8 @@ Deferred queries keep their reservations for longer. On 243 machines the waits f
 
 **Where memory is short, the burst takes 28% longer than before.** More queries run in passes, and jobs shared 3.1 GB instead of 4.8.
 
-`e7d7d1a5` was reverted. On 243 machines the leader's loop was saturated for 30 s while about 55 queries waited, and finished queries were published 25 s late. The likely cause is its further search of
-200 nodes for every waiter at every event; a catalog backup ran at that time too. The slowest execution of a cheap query did fall, to about 14 s.
+On 243 machines `e7d7d1a5` first saturated the leader, and was reverted. The cause was [the passes over a long queue](bugs/bug-K960-queue-saturates-leader.md), and with that fixed the rule is back.
+A second reader (a model) found that one user's 16 small queries could hold back another's large one for 120 s, so each other user now counts once.
 
 ## On other data
 
@@ -74,8 +74,14 @@ The offset's first run was cut off at 110 s without output, after 1,976 s of CPU
 |---|---|---|---|---|
 | Before | 27 | 52 | 72.9 | 7.7; 82 |
 | The offset | 12.1 | 34.3 | 77.6 | 7.9; 83.9 |
-| And the rule for memory, since reverted | 27 | 62 | 102 | |
+| And the rule for memory, with the saturated leader | 27 | 62 | 102 | |
+| The offset and [moving reads](moving-reads.md) | 10.7 | 32.8 | 73.6 | |
+| And the rule for memory, with the leader fixed | 9.8 | 19.5 | 80.4 | |
+| And an overload from 14 queries on a node until 7, as a trial | 5.9 | 14.1 | 68.7 | |
 | The cheap half alone | 10.0 | 14.6 | 18.4 | |
+
+The trial showed that nodes with few queries must follow the others, since they share the disks. Its limits would also change the order at moderate loads.
+Instead the leader's heartbeat response has the number of running queries, and the limits stay 24 and 16. [Other data](tails-at-full-size.md) has the result.
 
 Beside another user's 50 long queries from disks, a short one takes 0.32 to 0.81 s, and 0.18 s alone, at `e7d7d1a5`.
 
@@ -83,6 +89,4 @@ Beside another user's 50 long queries from disks, a short one takes 0.32 to 0.81
 
 - The limit above. Only fewer disk requests for small queries lower it.
 - On one machine, the queries that rank with the cheap half have 17 to 21% of the bytes instead of 14%, and the disks give a tenth of their time to old requests. That explains most of 23 s against 15.6.
-- Admission ignores the order. Of the 40 slowest cheap queries on 243 machines, about half waited 7 to 24 s for memory that deferred queries held.
-- Each node decides by its own count. Of 200 nodes many have under 24 queries, and their reads keep the order of arrival. A verdict of the leader for all nodes was not tried.
 - A query is ranked by its whole size, not by what remains of it.

@@ -36,6 +36,12 @@ Inconclusive comparisons back off for the node and the cluster, because a cluste
   eviction cancels those. A new session now adopts the calls, and its driver abandons the slow nodes: 0.5 and 0.6 s, in two runs.
 - **Up to 16 checks at once** measured a cluster of 12 equally slow nodes 264 times in 10 simulated minutes. After four inconclusive checks only one runs at a time.
 
+- **The sum over all interfaces.** On 243 machines there was no verdict at all, and the day took 235 s instead of the earlier 166: nothing else avoided the node any more.
+  The machines' tunnel has each byte on two to four interfaces, as a bond or VLAN would. Network namespaces with one veth each had not shown it.
+- **The busiest interface.** There was still no verdict within 50 s, when the run was stopped. The tunnel relays through `lo`, in bursts ahead of the cap. Without `lo` the verdict took 2.3 s.
+
+[The figures on 243 machines](tails-at-full-size.md) have both kinds of fault.
+
 ## Measurements on one machine
 
 `benchmarks/slow_day.py DAY --compute 20 --query-count 100`, on `--scale 0.2 --tile-factor 2 --seed 47`; the design was tuned on seed 31. All 27 nodes and 6 clients shared 8 cores of a
@@ -62,4 +68,5 @@ against none, and merges took 148 s instead of 74. With five links, reads also t
 - A verdict takes about 3 s, and up to 7 s for one of five throttled nodes. Until then a slow driver can evict healthy nodes as silent: 15 in one query.
 - A node with over 15% of a core and 24 Mbit/s gets no verdict, nor does a link that is slow in one direction while the other carries over 24 Mbit/s.
 - A slice pack whose only copy is on the slow node is downloaded from there, not recomputed.
+- On a starved host a lack of CPU time can look like a slow link: one of four nodes got a verdict with 27% of a core and 20 Mbit/s, where its peers had 112 and 118.
 - The seeded simulation has no `CapacityProbe`, so it does not combine verdicts with other faults.

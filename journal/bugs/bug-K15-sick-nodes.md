@@ -58,11 +58,13 @@ On real processes, with one of three disks frozen by `fsfreeze`, generating 8 ti
 - **How it showed.** Such queries took up to 93 s instead of about 1. A link of 10 Mbit/s was never detected, and made the p95 on 200 compute machines 3.6 times as long.
 - **Cause.** The echo had an absolute limit of 2 Mbit/s, and its result moved no driver and evicted the node only once a query waited for nothing else.
 - **Fix.** [The leader measures slow nodes](../slow-nodes-at-scale.md), and queries leave them.
-- **Tests.** `SlowNodeMonitorTest`, `CapacityProbeTest`, `SlowNodesTest`, and `tests/operations/test_slow_link.py`. That replaces the expected failure with the same
-  cluster, query and link. It asserts the verdict, the next query's nodes and the recovery instead of the time, which was 3.2 and 3.4 s for 0.5 in two runs.
+- **Tests.** `SlowNodeMonitorTest`, `CapacityProbeTest`, `SlowNodesTest`, and `tests/operations/test_slow_link.py`. That asserts the verdict, the next query's nodes, the recovery, and that the
+  first query ends before its bytes could have crossed the link. `tests/known_bugs/test_slow_link.py` keeps its limit of 5 s. The first query took 3.2 and 3.4 s for 0.5 in two runs,
+  but a verdict can take 7 s, so that test is an expected failure that may pass.
 
 ## Open
 
+- The queries in flight wait for the verdict.
 - By the code, a second replica goes to a hung disk on another host rather than to the first one's host, until the node is `disk_fault` after 60 s.
 
 These delays break no promise of the guarantees, which say that "a tolerated one costs only time" and "No time limit is promised".

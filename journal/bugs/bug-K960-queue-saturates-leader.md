@@ -6,6 +6,7 @@
 
 **Cause.** A pass over the queue sorts the compute nodes for each waiter. Every call started a pass, and each waiter repeats its call once a second, so the work was quadratic in the queue's length.
 
-**Fix.** While more than 16 queries wait, only the periodic pass runs, ten times a second. A grant from such a queue is up to 100 ms later.
+**Fix.** While more than 16 queries wait, a repeated call starts no pass. Arrivals, ends and the timer still do, the last ten times a second.
+A first version skipped the passes of arrivals and ends too, which delayed grants by up to 100 ms and failed a test of preemption.
 
-**Test.** `AdmissionTest.longQueueIsScheduledPeriodicallyAndNotOnEveryCall`.
+**Test.** `AdmissionTest.repeatedCallsOfALongQueueStartNoPass`.
