@@ -13,6 +13,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -79,7 +80,7 @@ final class ReadMover {
             .toList();
     for (Target target : List.copyOf(calls.keySet())) {
       if (!targets.contains(target)) {
-        calls.remove(target).cancel(false);
+        Objects.requireNonNull(calls.remove(target)).cancel(false);
       }
     }
     targets.stream().filter(target -> !calls.containsKey(target)).forEach(this::awaitPosition);
