@@ -308,6 +308,32 @@ def test_check_prefers_a_copy_to_a_neighbour(archive: Archive) -> None:
     ]
 
 
+def test_float32_copy_of_a_small_cube_is_a_conflict(archive: Archive) -> None:
+    offsets, values = 1e-4 * np.arange(3), np.random.default_rng(0).random((365, 3, 3))
+    values[5, 0, 0] = np.nan
+    coordinates = {"time": TIME + np.arange(365).astype("m8[h]"), "lat": 40.123456 + offsets}
+    cube = xr.Dataset({"sst": (("time", "lat", "lon"), values)}, coordinates | {"lon": -105.654321 + offsets})
+    archive.ingest_tiles({"original": cube})
+    copy = cube.assign_coords(lat=cube.lat.astype("f4"), lon=cube.lon.astype("f4"))
+    archive.assert_conflict({"copy": copy}, '"original"')
+    assert archive.count_values() == values.size - 1
+
+
+def test_narrow_tile_beside_a_fine_raster_reports_no_overlap(archive: Archive) -> None:
+    rows, columns = np.mgrid[:200, :210]
+    coordinates = {"time": TIME, "lat": 47 + 3e-5 * rows[:, 0], "lon": 8 + 3e-5 * columns[0]}
+    raster = xr.Dataset({"sst": (("lat", "lon"), 280.0 + rows // 10)}, coordinates)
+    tiles = {"square": raster.isel(lon=slice(0, 200)), "remainder": raster.isel(lon=slice(200, None))}
+    assert [tile.overlaps for tile in archive.ingest_tiles(tiles)] == [{}] * 2
+
+
+def test_masked_copy_with_another_scalar_coordinate_is_a_conflict(archive: Archive) -> None:
+    scene = create_scene()
+    archive.ingest_tiles({"original": scene.assign_coords(expver=1)})
+    copy = scene.where(scene.sst < 0.99).assign_coords(expver=5)
+    archive.assert_conflict({"copy": copy}, '"original".*same positions, times and values')
+
+
 def test_adjacent_tiles_report_no_overlap(archive: Archive) -> None:
     tiles = {"west": create_scene(), "east": create_scene(first_column=200), "other_grid": create_scene(0.0101, 180)}
     tiles["other_grid"]["lat"] = tiles["other_grid"].lat + 0.00333

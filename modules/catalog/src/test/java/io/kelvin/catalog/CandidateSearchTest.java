@@ -88,6 +88,22 @@ class CandidateSearchTest {
   }
 
   @Test
+  void oldestOfManyRunsWithEqualPositionsIsRead() {
+    List<Long> blobIds =
+        IntStream.rangeClosed(1, 40)
+            .mapToObj(run -> addTile(addGranuleIndex(createRun(run), run)))
+            .toList();
+    decideCommit(addGranuleIndex(createRun(0), 0).build(), List.of());
+    List<Long> readBlobIds =
+        results.stream().map(result -> result.getSecond().getBlobId()).toList();
+    assertTrue(readBlobIds.containsAll(blobIds.subList(8, 40)), "readBlobIds is " + readBlobIds);
+    KnownBugs.expectFailure(
+        "K973",
+        !readBlobIds.contains(blobIds.getFirst()),
+        "the oldest of 40 runs is not read, so its copy with another coordinate is accepted");
+  }
+
+  @Test
   void everyNeighbourWithAnotherScalarCoordinateIsRead() {
     for (int index = 1; index <= 8; index++) {
       addTile(addGranuleIndex(createCommit(index, new Bounds(9, 0, 19, 10, 0, 1000)), index));
@@ -188,6 +204,10 @@ class CandidateSearchTest {
         .setName("granule_index")
         .setHash(CoordinateHashes.hashRange(index, index, ""));
     return commit;
+  }
+
+  private CommitTile.Builder createRun(int track) {
+    return createCommit(track, REGION).setPositionHash(1);
   }
 
   private CommitTile.Builder createCommit(int track, Bounds bounds) {

@@ -12,6 +12,7 @@ import io.kelvin.core.Bounds;
 import io.kelvin.core.GranuleKey;
 import io.kelvin.core.InexactDuplicate;
 import io.kelvin.core.KelvinException;
+import io.kelvin.fakes.KnownBugs;
 import io.kelvin.protocol.proto.AddTile;
 import io.kelvin.protocol.proto.Command;
 import io.kelvin.protocol.proto.CommitTile;
@@ -93,6 +94,26 @@ class RepeatedReadingsTest {
         first,
         SharedReadings.newBuilder().setReadingCount(12).setHasEqualValues(true).build());
     assertConflict(second, "first", "12 readings that both have at 1970-01-02T00:00:00Z");
+  }
+
+  /** Of independent classes with shares of 10%, 75% and 15%, 59.5% are equal, 56% in the middle. */
+  @Test
+  void independentClassesWithAnInteriorModeAreNoConflict() {
+    TileRecord first = addTile(createCommit("first", 1, FIRST_DAY));
+    CommitTile.Builder second = createCommit("second", 2, BOUNDS_BY_OVERLAP.get("margin"));
+    setShared(
+        second.getBlobId(),
+        first,
+        createShared(500, 298).toBuilder().setInteriorEqualCount(281).build());
+    boolean isRefused = false;
+    try {
+      decideCommit(second);
+    } catch (KelvinException conflict) {
+      assertTrue(conflict.getMessage().contains("remove the 500 readings"), conflict.getMessage());
+      isRefused = true;
+    }
+    KnownBugs.expectFailure(
+        "K972", isRefused, "classes that are equal by chance count as repeated readings");
   }
 
   @Test

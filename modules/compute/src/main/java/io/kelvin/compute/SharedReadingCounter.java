@@ -67,11 +67,14 @@ final class SharedReadingCounter {
     toleranceDegrees = first.computeValidToleranceDegrees(second);
   }
 
-  /** Returns false if the tiles have equal reading counts and different value ranges. */
+  /** Returns false if a variable has equal reading and missing counts, but different ranges. */
   static boolean mayBeCopies(CompareTilesRequest request, TileOutline first, TileOutline second) {
     return first.countReadings() != second.countReadings()
         || listVariableNames(request, first, second).stream()
-            .allMatch(name -> hasEqualRange(name, first, second));
+            .allMatch(
+                name ->
+                    hasEqualRange(name, first, second)
+                        || first.countMissingValues(name) != second.countMissingValues(name));
   }
 
   private static List<String> listVariableNames(

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 
 /**
@@ -168,7 +169,7 @@ record TileOutline(
             .orElse(missingCounts.get(TileIndex.TIME_COLUMN));
   }
 
-  private int countMissingValues(String name) {
+  int countMissingValues(String name) {
     return missingCounts.get(index.getColumnIndex(name));
   }
 
@@ -186,10 +187,62 @@ record TileOutline(
 
   /** Returns the distance within which a valid reading is the partner of one in {@code other}. */
   double computeValidToleranceDegrees(TileOutline other) {
-    double spacingDegrees = Math.max(estimateSpacingDegrees(), other.estimateSpacingDegrees());
+    double spacingDegrees = Math.max(estimatePixelDegrees(), other.estimatePixelDegrees());
+    double roundingDegrees = Math.max(computeRoundingDegrees(), other.computeRoundingDegrees());
     return spacingDegrees == 0
         ? TOLERANCE_DEGREES
-        : Math.min(TOLERANCE_DEGREES, MAX_TOLERANCE_PER_SPACING * spacingDegrees);
+        : Math.min(
+            TOLERANCE_DEGREES,
+            Math.max(roundingDegrees, MAX_TOLERANCE_PER_SPACING * spacingDegrees));
+  }
+
+  /**
+   * Corrects {@link #estimateSpacingDegrees} for an elongated box. That needs the number of
+   * readings per time step, which the index shows only if each chunk has a single time.
+   */
+  private double estimatePixelDegrees() {
+    if (chunkBounds.stream().anyMatch(box -> box.minTimeMillis() != box.maxTimeMillis())) {
+      return estimateSpacingDegrees();
+    }
+    long stepCount = chunkBounds.stream().mapToLong(Bounds::minTimeMillis).distinct().count();
+    double pixelCount = (double) readingCount / stepCount;
+    double squareDegrees = (bounds.east() - bounds.west()) * (bounds.north() - bounds.south());
+    // The box of a single row or column has no area.
+    return Math.min(
+        estimateSpacingDegrees(),
+        Math.max(Math.sqrt(squareDegrees / pixelCount), getExtentDegrees() / pixelCount));
+  }
+
+  /**
+   * Returns the greatest rounding error of a position if the bounds of all chunks are float32
+   * values, or else 0. It is half of the least distance between two such pixels.
+   */
+  private double computeRoundingDegrees() {
+    double latDegrees =
+        computeFloat32Error(
+            chunkBounds.stream().flatMapToDouble(box -> DoubleStream.of(box.south(), box.north())));
+    // The bounds do not show whether the file's longitudes start at -180 or at 0.
+    double lonDegrees =
+        Math.max(
+            computeFloat32Error(streamLongitudes()),
+            computeFloat32Error(streamLongitudes().map(lon -> lon < 0 ? lon + 360 : lon)));
+    return latDegrees == 0 || lonDegrees == 0 ? 0 : Math.max(latDegrees, lonDegrees);
+  }
+
+  private DoubleStream streamLongitudes() {
+    return chunkBounds.stream().flatMapToDouble(box -> DoubleStream.of(box.west(), box.east()));
+  }
+
+  /** Returns half of the greatest ulp of {@code values}, or 0 if one is no float32 value. */
+  private static double computeFloat32Error(DoubleStream values) {
+    double maxError = 0;
+    for (double value : values.toArray()) {
+      if ((float) value != value) {
+        return 0;
+      }
+      maxError = Math.max(maxError, Math.ulp((float) value) / 2.0);
+    }
+    return maxError;
   }
 
   double getDurationMillis() {
