@@ -10,5 +10,5 @@
   Whether waits for memory add to the lack of CPU is unknown, and 0.6.0 was not compared.
 - **Rejected.** Only giving the scenario more cores. A second reader (a model) objected that this can hide starvation.
 - **Tests.** `known_bugs/test_starved_restarts.py` runs the scenario on shared cores, where timeouts are an expected failure and any other violation is a failure.
-  The tile of a write that timed out may have either state.
+  A put that timed out counts as committed if the final listing has a version of its tile that no other write has. A second reader (a model) rejected a looser rule, and proposed this one.
   `scenarios/lose_power_during_compaction` runs it on six cores, and tolerates nothing.

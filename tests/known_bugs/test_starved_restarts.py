@@ -1,39 +1,40 @@
 """K821: with about two cores for a whole cluster, operations that span two power losses can exceed 180 s."""
 
-import re
+import math
 import subprocess
 import sys
 from pathlib import Path
 
 import pytest
-from faults.checker import Checker, Violation
+from faults.checker import Checker
 from faults.history import Event, read_history
 
 _SLOW_COMPACTION_MESSAGE = "TimeoutError: no segment was"
 _TIMEOUT_CODES = ("abandoned", "timeout")
 
 
-def concerns_only(violation: Violation, writes: list[Event]) -> bool:
-    """Return whether the violation names only the tiles or contents of the writes."""
-    if violation.rule == "P2" and violation.message.startswith("the catalog lacks"):
-        return set(re.findall(r"\('([^']+)', \d+\)", violation.message)) <= {write["tile_id"] for write in writes}
-    if violation.rule == "P3" and violation.message.startswith("the grid lacks the contents"):
-        return set(map(int, re.findall(r"\d+", violation.message))) <= {write.get("content") for write in writes}
-    return violation.rule == "idempotency" and violation.event in writes
+def list_violating_events(history: list[Event]) -> list[Event]:
+    """The harness neither removes the output of an operation that it abandons, nor releases its query."""
+    events = [violation.event for violation in Checker(history).find_violations()]
+    return [event for event in events if event.get("type") != "release"]
+
+
+def is_timeout(event: Event) -> bool:
+    return event.get("error", {}).get("code") in _TIMEOUT_CODES
 
 
 def has_only_timeouts(history_file: Path) -> bool:
-    """The harness neither removes the output of an operation that it abandons, nor releases its query.
-
-    A write whose retries time out may have committed, so the state of its tile is unknown.
-    """
+    """A put whose retries time out may have committed. It then has the listed version that no other write has."""
     history = read_history(history_file)
-    violations = [violation for violation in Checker(history).find_violations() if violation.rule != "release"]
-    timeouts = [violation for violation in violations if violation.event.get("error", {}).get("code") in _TIMEOUT_CODES]
-    unknown_tile_ids = {timeout.event["tile_id"] for timeout in timeouts if timeout.event["type"] == "write"}
-    writes = [event for event in history if event["type"] == "write" and event["tile_id"] in unknown_tile_ids]
-    others = [violation for violation in violations if violation not in timeouts]
-    return bool(timeouts) and all(writes and concerns_only(violation, writes) for violation in others)
+    tiles = {tile["tile_id"]: tile for event in history if event["type"] == "listing" for tile in event["tiles"]}
+    versions = {event.get("version") for event in history if event["type"] == "write"}
+    events = list_violating_events(history)
+    for event in filter(is_timeout, events):
+        tile = tiles.get(event.get("tile_id"))
+        if tile and tile["version"] not in versions and tile["version"] > event.get("base_version", math.inf):
+            event.update(version=tile["version"], replicas=tile["replicas"])
+            del event["error"]
+    return bool(events) and all(map(is_timeout, list_violating_events(history)))
 
 
 def test_operations_end_in_time_across_power_losses(request: pytest.FixtureRequest, tmp_path: Path) -> None:
