@@ -60,6 +60,21 @@ change saves about 5% of the disk requests, costs about 7% of the storage nodes'
 
 That set was kept, since a real storage host has more than one core and no tunnel. Its parts were not measured apart there.
 
+## On one machine
+
+The [cold and capped days](../docs/benchmarks.md#cold-day), 60 queries of seed 31, alternating on an idle machine of 32 cores. All 12 days had the digest of 0.6.0. `b8cbd571` also has the work on
+slow nodes, bursts and ingest, which should not affect a healthy day of 12 queries; that was not measured apart.
+
+| | Total, s | p50 | p95 | Disk requests | Storage nodes' CPU, s |
+|---|---|---|---|---|---|
+| Cold, `a9c5cd9b` | 11.2, 11.0, 11.2 | 1.96, 2.02, 2.07 | 3.58, 3.33, 3.25 | 12,351, 11,924, 12,031 | 35, 33, 33 |
+| Cold, `b8cbd571` | 10.3, 10.4, 10.3 | 1.89, 1.86, 1.87 | 3.12, 3.61, 3.04 | 11,624, 11,763, 11,715 | 38, 39, 36 |
+| Capped, `a9c5cd9b` | 21.9, 21.9, 21.8 | 3.87, 3.98, 3.59 | 7.96, 7.24, 8.22 | 15,498, 14,911, 14,918 | 42, 40, 37 |
+| Capped, `b8cbd571` | 22.7, 22.9, 22.8 | 3.67, 3.94, 3.79 | 8.78, 8.49, 8.43 | 13,426, 13,864, 13,823 | 50, 48, 48 |
+
+**The cold day is 8% shorter.** Its p95 is within the runs' spread. **The capped day was 4% longer, and its p95 7%.** Its fast disks had a backlog behind the full links, so readers chose replicas for the disks,
+and shared 0.1 to 0.3 GB instead of 0.4 to 0.6. The early queue and the new rule for links therefore apply only to a disk that takes 3 ms or more per read. These figures are from before that limit.
+
 ## What stands in the way
 
 - At the end of a wave, the waiting requests are mostly for files whose two replicas are both on slow machines. Moves come too late for those.

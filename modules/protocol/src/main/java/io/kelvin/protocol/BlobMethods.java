@@ -34,6 +34,9 @@ public final class BlobMethods {
   /** The longest read of a storage node: the largest that Linux sends to a SATA disk by default. */
   public static final int MAX_DISK_READ_LENGTH = 1280 << 10;
 
+  /** Under half of a seek. A faster disk is not the limit while its node's link is behind. */
+  public static final long MIN_HARD_DISK_READ_MICROS = 3_000;
+
   public static final Method<ReadBlobsRequest, ReadBlobsResponse> READ_BLOBS =
       new Method<>(100, "read_blobs", ReadBlobsRequest.parser(), ReadBlobsResponse.parser())
           .asBulk();

@@ -73,8 +73,8 @@ public final class DiskQueue {
     return load.result();
   }
 
-  synchronized boolean isUsedByQueries() {
-    return scheduler.isUsedByQueries();
+  synchronized boolean isBusyHardDisk() {
+    return scheduler.isBusyHardDisk();
   }
 
   /** See {@link DiskScheduler#hasPassed}. */

@@ -1,5 +1,6 @@
 package io.kelvin.storage;
 
+import io.kelvin.protocol.BlobMethods;
 import io.kelvin.transport.InboundCall;
 import io.kelvin.transport.SendQueue;
 import java.util.ArrayList;
@@ -264,9 +265,11 @@ final class DiskScheduler<T> {
         && batches.stream().allMatch(batch -> getStallMillis(batch) < STALLED_MILLIS);
   }
 
-  /** Returns whether a query's request waits, is being loaded, or has been loaded and not sent. */
-  boolean isUsedByQueries() {
-    return queryBytes > 0 || readAhead.countBytes() > 0;
+  /** Returns whether this is a hard disk with a query's request that has not been sent yet. */
+  boolean isBusyHardDisk() {
+    long readMicros = statistics.getMeanReadNanos(nanoClock.getAsLong()) / 1000;
+    return readMicros >= BlobMethods.MIN_HARD_DISK_READ_MICROS
+        && (queryBytes > 0 || readAhead.countBytes() > 0);
   }
 
   /**

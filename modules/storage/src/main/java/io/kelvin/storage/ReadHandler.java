@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Serves READ_BLOBS without a disk access on the network thread. A read of tiles first waits for
  * the link, and is sent then if the page cache has it. Otherwise it waits for the disk, and for the
- * link again. While queries use the disk, a miss skips the first wait. Slice packs do not wait for
+ * link again. While a hard disk is busy, a miss skips the first wait. Slice packs do not wait for
  * the link.
  */
 final class ReadHandler implements Transport.Handler<ReadBlobsRequest, ReadBlobsResponse> {
@@ -100,13 +100,13 @@ final class ReadHandler implements Transport.Handler<ReadBlobsRequest, ReadBlobs
     }
 
     /**
-     * While the disk is in use, a miss joins its queue at once. Behind a full link it could neither
-     * share reads nor move to another replica; see journal/moving-reads.md.
+     * While a hard disk is busy, a miss joins its queue at once. Behind a full link it could
+     * neither share reads nor move to another replica; see journal/moving-reads.md.
      */
     void start() {
       if (request.getIoClass() == IoClass.QUERY
           && request.isForTiles()
-          && context.diskQueue().isUsedByQueries()
+          && context.diskQueue().isBusyHardDisk()
           && !isCached()) {
         awaitDisk();
       } else {

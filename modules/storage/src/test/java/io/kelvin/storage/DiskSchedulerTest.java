@@ -229,10 +229,10 @@ class DiskSchedulerTest {
     assertTrue(scheduler.hasPassed(1_000));
     DiskScheduler<String>.Batch batch = loadBatch();
     assertFalse(scheduler.hasPassed(1_000));
-    assertTrue(scheduler.isUsedByQueries());
+    assertTrue(scheduler.isBusyHardDisk());
     batch.requests.forEach(scheduler::releaseRequest);
     assertTrue(scheduler.hasPassed(1_000));
-    assertFalse(scheduler.isUsedByQueries());
+    assertFalse(scheduler.isBusyHardDisk());
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.kelvin.executor.read;
 
 import io.kelvin.executor.peer.Peers;
+import io.kelvin.protocol.BlobMethods;
 import io.kelvin.protocol.proto.ReadBlobsResponse;
 import org.jspecify.annotations.Nullable;
 
@@ -77,9 +78,11 @@ final class Replica {
     return getDiskBacklogMillis() > getLinkBacklogMillis();
   }
 
-  /** While requests wait for the disk, they must meet in its queue even if the link is behind. */
+  /** While requests wait for a hard disk, they must meet there even if the link is behind. */
   boolean isLinkBound() {
-    return getDiskBacklogMillis() == 0 && getLinkBacklogMillis() > BASE_LATENCY_MILLIS;
+    boolean waitsForHardDisk =
+        getDiskBacklogMillis() > 0 && getDiskReadMicros() >= BlobMethods.MIN_HARD_DISK_READ_MICROS;
+    return !isDiskBound() && !waitsForHardDisk && getLinkBacklogMillis() > BASE_LATENCY_MILLIS;
   }
 
   /** The disk and the link work at the same time. */

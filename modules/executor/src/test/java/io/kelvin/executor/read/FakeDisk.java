@@ -51,7 +51,7 @@ final class FakeDisk {
   /** Returns whether the read with the result {@code load} was waiting. It then never ends. */
   boolean removeRead(CompletableFuture<?> load) {
     for (Read read : waitingReads) {
-      if (read.end().equals(load)) {
+      if (read.end() == load) {
         waitingBytes -= read.byteCount();
         return waitingReads.remove(read);
       }
