@@ -28,7 +28,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -59,7 +58,7 @@ public final class FakeStorage {
 
   private final FakeLoop clock;
   private final Transport transport;
-  private final Map<CompletableFuture<?>, Runnable> moveActionsByLoad = new LinkedHashMap<>();
+  private final List<Runnable> moveActions = new ArrayList<>();
   private final Map<String, Connection> connections = new HashMap<>();
   private final IdentityHashMap<Object, String> callersByRequest = new IdentityHashMap<>();
 
@@ -97,13 +96,8 @@ public final class FakeStorage {
         BlobMethods.MOVE_READS,
         clock,
         _ -> {
-          moveActionsByLoad.forEach(
-              (load, move) -> {
-                if (disk.removeRead(load)) {
-                  move.run();
-                }
-              });
-          moveActionsByLoad.clear();
+          moveActions.forEach(Runnable::run);
+          moveActions.clear();
           return CompletableFuture.completedFuture(Empty.getDefaultInstance());
         });
   }
@@ -157,8 +151,12 @@ public final class FakeStorage {
           new SendQueue.Demand(byteCount, request.getRemainingMillis(), false);
       CompletableFuture<Void> load = disk.loadBytes(byteCount);
       if (request.getIsMovable() && !load.isDone()) {
-        moveActionsByLoad.put(
-            load, () -> moved.complete(Envelope.of(disk.describeLoad().setIsMoved(true).build())));
+        moveActions.add(
+            () -> {
+              if (disk.removeRead(load)) {
+                moved.complete(Envelope.of(disk.describeLoad().setIsMoved(true).build()));
+              }
+            });
       }
       load.thenRun(() -> connection.submitRequest(demand, end::complete))
           .whenComplete(
