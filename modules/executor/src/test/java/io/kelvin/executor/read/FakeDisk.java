@@ -49,6 +49,7 @@ final class FakeDisk {
   }
 
   /** Returns whether the read with the result {@code load} was waiting. It then never ends. */
+  @SuppressWarnings("ReferenceEquality")
   boolean removeRead(CompletableFuture<?> load) {
     for (Read read : waitingReads) {
       if (read.end() == load) {
