@@ -40,10 +40,11 @@ def is_delayed_by_slow_link(directory: Path) -> bool:
     return bool(status["state"] == "running")
 
 
-@pytest.mark.xfail(raises=pytest.fail.Exception, strict=False, reason="K15: detecting a slow link takes 2 to 7 s")
-def test_slow_link_does_not_delay_the_first_query(tmp_path: Path) -> None:
+def test_slow_link_does_not_delay_the_first_query(request: pytest.FixtureRequest, tmp_path: Path) -> None:
     output = subprocess.check_output([sys.executable, "-m", "known_bugs.test_slow_link", tmp_path])
     if json.loads(output):
+        # The marker is conditional, because the leader's verdict takes 2 to 7 s.
+        request.applymarker(pytest.mark.xfail(raises=pytest.fail.Exception, reason="K15: the verdict came late"))
         pytest.fail(f"the query took over {MAX_DELAY_SECONDS} s longer than without the fault")
 
 
