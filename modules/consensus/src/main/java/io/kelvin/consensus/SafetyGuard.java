@@ -1,6 +1,9 @@
 package io.kelvin.consensus;
 
 import java.io.IOException;
+import java.util.Collection;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
@@ -14,6 +17,8 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.TermIndexProto;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -40,6 +45,12 @@ final class SafetyGuard {
 
   /** The highest term whose election this member has abandoned for a new pre-vote. */
   private final AtomicLong abandonedTerm = new AtomicLong(-1);
+
+  /** The term of each peer's pre-vote for this member, until that peer is asked for another. */
+  private final Map<RaftPeerId, Long> preVoteTerms = new ConcurrentHashMap<>();
+
+  /** The highest term in which this member has requested votes, and which it has thus stored. */
+  private final AtomicLong requestedTerm = new AtomicLong();
 
   SafetyGuard(RaftServer server, long lockTimeoutMillis) {
     this.server = server;
@@ -75,16 +86,25 @@ final class SafetyGuard {
   RequestVoteReplyProto sendRequestVote(
       RequestVoteRequestProto request, CheckedSupplier<RequestVoteReplyProto, IOException> sender)
       throws IOException {
+    RaftPeerId peerId = RaftPeerId.valueOf(request.getServerRequest().getReplyId());
+    long term = request.getCandidateTerm();
     if (request.getPreVote()) {
-      abandonedTerm.accumulateAndGet(request.getCandidateTerm(), Math::max);
+      abandonedTerm.accumulateAndGet(term, Math::max);
+      preVoteTerms.remove(peerId);
+    } else {
+      requestedTerm.accumulateAndGet(term, Math::max);
     }
     RequestVoteReplyProto reply = sender.get();
-    if (request.getPreVote() || !reply.getServerReply().getSuccess()) {
+    if (!reply.getServerReply().getSuccess()) {
       return reply;
     }
     return callWithLock(
         () -> {
-          grantedTerm = Math.max(grantedTerm, request.getCandidateTerm());
+          if (request.getPreVote()) {
+            preVoteTerms.merge(peerId, term, Math::max);
+          } else {
+            grantedTerm = Math.max(grantedTerm, term);
+          }
           return reply;
         });
   }
@@ -121,8 +141,23 @@ final class SafetyGuard {
             // Ratis makes a winner the leader of the term that it is in by then, even a later one.
             throw createError("is counting the votes of term " + grantedTerm);
           }
+          if (info.isCandidate() && isStartingElection()) {
+            // Ratis raises and stores a candidate's term outside the monitor that requests hold.
+            throw createError("has won a pre-vote and is storing its next term");
+          }
           return handler.get();
         });
+  }
+
+  /** Returns whether a majority has granted pre-votes, and no vote has been requested since. */
+  private boolean isStartingElection() throws IOException {
+    Collection<RaftPeer> peers = getDivision().getRaftConf().getCurrentPeers();
+    long minTerm = requestedTerm.get();
+    long grantCount =
+        peers.stream()
+            .filter(peer -> preVoteTerms.getOrDefault(peer.getId(), -1L) >= minTerm)
+            .count();
+    return 2 * (grantCount + 1) > peers.size();
   }
 
   /** The timeout bounds the number of threads that wait behind a stalled disk. */

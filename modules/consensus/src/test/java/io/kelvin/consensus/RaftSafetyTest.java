@@ -12,6 +12,7 @@ import io.kelvin.consensus.proto.CommandBatch;
 import io.kelvin.consensus.proto.MemberStatus;
 import io.kelvin.transport.Method;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -128,6 +129,37 @@ class RaftSafetyTest {
                 .setCandidateLastEntry(TermIndex.INITIAL_VALUE.toProto()));
     assertAppended(append);
     assertFalse(RequestVoteReplyProto.parseFrom(vote.join()).getServerReply().getSuccess());
+  }
+
+  @Test
+  void candidateHandlesNoRequestWhileItStoresItsTerm() throws Exception {
+    startScriptedMember(1000);
+    // The write of the term blocks until the pipe has a reader.
+    Path pipe = RatisSettings.getLogDirectory(group.getDirectory("b")).resolve("raft-meta.tmp");
+    assertEquals(0, new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor());
+    try {
+      group.setVotesDropped(false);
+      group.waitForStatus("b", status -> status.getTerm() == 1);
+      var vote =
+          sendRequest(
+              RaftMethods.REQUEST_VOTE,
+              RequestVoteRequestProto.newBuilder()
+                  .setServerRequest(createHeader("c"))
+                  .setCandidateTerm(2)
+                  .setCandidateLastEntry(TermIndex.INITIAL_VALUE.toProto()));
+      group.waitForStatus("b", status -> vote.isDone() || status.getTerm() == 2);
+      group.waitForStatus(
+          "b",
+          status -> {
+            assertEquals(1, status.getTerm(), "a second thread writes raft-meta");
+            return true;
+          });
+      assertTrue(vote.isCompletedExceptionally());
+    } finally {
+      try (var _ = new RandomAccessFile(pipe.toFile(), "rw")) {
+        group.stopMember("b");
+      }
+    }
   }
 
   @Test

@@ -5,10 +5,13 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.io.IOException;
 import java.lang.reflect.Proxy;
+import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
 import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
 import org.junit.jupiter.api.Test;
@@ -35,6 +38,10 @@ class SafetyGuardTest {
                   case "getCurrentTerm" -> 5L;
                   case "isCandidate" -> role == RaftPeerRole.CANDIDATE;
                   case "isLeader" -> role == RaftPeerRole.LEADER;
+                  case "getCurrentPeers" ->
+                      Stream.of("a", "b", "c")
+                          .map(id -> RaftPeer.newBuilder().setId(id).build())
+                          .toList();
                   case "requestVote" -> GRANTED_VOTE;
                   default -> createMock(method.getReturnType());
                 }));
@@ -42,6 +49,8 @@ class SafetyGuardTest {
 
   private static RequestVoteRequestProto createRequest(long term, boolean isPreVote) {
     return RequestVoteRequestProto.newBuilder()
+        .setServerRequest(
+            RaftRpcRequestProto.newBuilder().setReplyId(RaftPeerId.valueOf("b").toByteString()))
         .setCandidateTerm(term)
         .setPreVote(isPreVote)
         .build();
@@ -60,7 +69,24 @@ class SafetyGuardTest {
   @Test
   void candidateThatAbandonsItsElectionAcceptsRequests() throws IOException {
     guard.sendRequestVote(createRequest(5, false), () -> GRANTED_VOTE);
+    guard.sendRequestVote(createRequest(5, true), RequestVoteReplyProto::getDefaultInstance);
+    assertEquals(GRANTED_VOTE, guard.handleRequestVote(createRequest(6, false)));
+  }
+
+  @Test
+  void winnerOfAPreVoteAcceptsRequestsOnceItRequestsVotes() throws IOException {
     guard.sendRequestVote(createRequest(5, true), () -> GRANTED_VOTE);
+    assertThrows(CallException.class, () -> guard.handleRequestVote(createRequest(6, false)));
+    guard.sendRequestVote(createRequest(6, false), RequestVoteReplyProto::getDefaultInstance);
+    // A delayed pre-vote does not count again.
+    guard.sendRequestVote(createRequest(5, true), () -> GRANTED_VOTE);
+    assertEquals(GRANTED_VOTE, guard.handleRequestVote(createRequest(7, false)));
+  }
+
+  @Test
+  void preVoteOfAnEarlierRoundBlocksNoRequest() throws IOException {
+    guard.sendRequestVote(createRequest(5, true), () -> GRANTED_VOTE);
+    guard.sendRequestVote(createRequest(5, true), RequestVoteReplyProto::getDefaultInstance);
     assertEquals(GRANTED_VOTE, guard.handleRequestVote(createRequest(6, false)));
   }
 
