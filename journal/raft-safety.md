@@ -23,6 +23,7 @@ theirs, or whether one is missing. Instead the source of the election, append an
 | A segment that ends after an installed snapshot is kept, with its uncommitted entries below the snapshot. As a leader the member sends them to an empty follower, which applies them | The same, on three real members | Truncates at the snapshot's index if the entry there differs |
 | After a snapshot is installed below the log's last entry, the log's writer expects the wrong index | Reading; `RaftSafetyTest` shows that the entry was not committed | Commits the log up to the snapshot instead |
 | The snapshot handler and the thread that applies entries both write `raft-meta.conf`, which stops the member | A random run of 100 faults, and then `RaftSafetyTest` | Refuses chunks until the committed entries are applied |
+| A candidate stores its next term outside the monitor, beside a request that stores another ([K1000](bugs/bug-K1000-two-writers-of-the-term.md)) | A benchmark, and then `RaftSafetyTest` | Refuses requests from a won pre-vote until the first request for a vote |
 | An election's winner becomes the leader of the term that it is in by then | A copy of `LeaderElection` with a sleep of 6 s before `changeToLeader`: two members led in term 3. With the guard the late one led in term 2, which it had won | A candidate that holds a vote refuses requests until its election ends |
 | A request that is built while its leader is deposed can carry a later term or commit index | Reading only | Checks leadership after the request is built |
 

@@ -14,13 +14,14 @@ from pathlib import Path
 from clusters.base import select_distribution
 from clusters.network import HTTP_PORT, NODE_PORT, Network, run_tool
 from clusters.nodes import Node, ProcessCluster
-from clusters.waiting import wait_until
+from clusters.waiting import IS_POLLING, wait_until
 from kelvin.errors import RefusedError
 from kelvin.transport import JsonObject, Retry, Transport
 
 RECOVERY_TIMEOUT_SECONDS = 90
 
 _DISK_BYTES = 8 << 30
+_RETRY_TIMEOUT_SECONDS = 60
 
 
 @dataclass
@@ -53,6 +54,13 @@ class IsolatedNode(Node):
             # It fails if the node has written more in the meantime.
             if subprocess.run(command, capture_output=is_full, check=not is_full).returncode == 0:
                 return
+
+
+class _AdministratorTransport(Transport):
+    """Retries as a client does, except in a poll, whose timeout a retry would extend."""
+
+    def create_retry(self) -> Retry:
+        return Retry(0) if IS_POLLING.get() else super().create_retry()
 
 
 class IsolatedCluster(ProcessCluster[IsolatedNode]):
@@ -100,8 +108,8 @@ class IsolatedCluster(ProcessCluster[IsolatedNode]):
 
     @cached_property
     def transport(self) -> Transport:
-        """The administrator's, without retries."""
-        return self.create_transport(retry_timeout_seconds=0)
+        """The administrator's."""
+        return _AdministratorTransport(self.get_endpoints(), self.token, self.ca_file, True, _RETRY_TIMEOUT_SECONDS)
 
     def list_nodes(self) -> Iterable[IsolatedNode]:
         return self.nodes.values()

@@ -1,7 +1,9 @@
 """Polling with a timeout."""
 
+import contextlib
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextvars import ContextVar
 
 from kelvin.errors import KelvinError
 from kelvin.query import RemoteQuery
@@ -9,14 +11,27 @@ from kelvin.transport import JsonObject
 
 TIMEOUT_SECONDS = 120
 
+IS_POLLING = ContextVar("IS_POLLING", default=False)
+"""Whether the caller of a request repeats it, or omits its step, after an error."""
+
+
+@contextlib.contextmanager
+def mark_polling() -> Iterator[None]:
+    token = IS_POLLING.set(True)
+    try:
+        yield
+    finally:
+        IS_POLLING.reset(token)
+
 
 def wait_until(condition: Callable[[], object], timeout_seconds: float) -> bool:
     """Poll condition, and return whether it became true. A KelvinError counts as false."""
     deadline = time.monotonic() + timeout_seconds
     while True:
         try:
-            if condition():
-                return True
+            with mark_polling():
+                if condition():
+                    return True
         except KelvinError:
             pass
         if time.monotonic() > deadline:

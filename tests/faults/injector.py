@@ -13,7 +13,7 @@ from random import Random
 
 from clusters.isolated import RECOVERY_TIMEOUT_SECONDS, IsolatedCluster, IsolatedNode
 from clusters.network import Block
-from clusters.waiting import wait_until
+from clusters.waiting import mark_polling, wait_until
 
 from faults.history import History, get_time
 from faults.load import run_threads
@@ -111,7 +111,7 @@ class Injector:
 
     def has_full_redundancy(self) -> bool:
         """Return whether every tile has all its replicas intact."""
-        with contextlib.suppress(KelvinError):
+        with contextlib.suppress(KelvinError), mark_polling():
             return not (self._cluster.get_status()["under_replicated_tile_count"] or self.find_corrupt_files())
         return False
 
@@ -119,8 +119,9 @@ class Injector:
         cluster = self._cluster
         node, is_targeted = random.choice(cluster.get_nodes(role)), random.random() < 0.6
         try:
-            leader = cluster.get_leader()
-            queries = cluster.transport.request_json("GET", "/v1/queries?state=running")["queries"]
+            with mark_polling():
+                leader = cluster.get_leader()
+                queries = cluster.transport.request_json("GET", "/v1/queries?state=running")["queries"]
         except KelvinError:
             return
         driver_ids = [query["driver"] for query in queries if query["driver"]]

@@ -32,6 +32,9 @@ OPERATION_TIMEOUT_SECONDS = 180
 
 _RETRY_TIMEOUT_SECONDS = 60  # the default of both clients
 _UPLOAD_TIMEOUT_SECONDS = 6
+"""Shorter than a client's, so that a tile is sent again while an earlier attempt can still commit."""
+_LAST_UPLOAD_TIMEOUT_SECONDS = 18
+"""For an attempt that no other would follow. `kelvin ingest` waits this long in its third, even for a silent node."""
 _TRANSIENT_UPLOAD_CODES = TRANSIENT_CODES | {"fenced"}
 _STATS_FIELDS = (
     "bytes_cached",
@@ -267,8 +270,10 @@ class Session:
                 "keep_both": "true",  # the workload puts one content under several tile ids
             }
             url = f"{self.random.choice(uploads['urls'])}&{urlencode(parameters)}"
+            is_last_attempt = get_time() + _UPLOAD_TIMEOUT_SECONDS > retry_deadline
+            timeout_seconds = _LAST_UPLOAD_TIMEOUT_SECONDS if is_last_attempt else _UPLOAD_TIMEOUT_SECONDS
             try:
-                response = self.transport.send_once("PUT", url, _UPLOAD_TIMEOUT_SECONDS, body=tile.encoded_bytes)
+                response = self.transport.send_once("PUT", url, timeout_seconds, body=tile.encoded_bytes)
                 return json.loads(response.data)
             except KelvinError as error:
                 if error.code not in _TRANSIENT_UPLOAD_CODES or get_time() > retry_deadline:

@@ -100,6 +100,8 @@ class Testbed:
         )
         self.session = Session(self.target, Random(0))
         load.ingest_base_tiles(self.session, SNAPSHOT_RETENTION_SECONDS, options.workload, options.max_feature_level)
+        # A resent upload leaves an uncommitted file, which a restore cannot tell from an acknowledged tile.
+        assert wait_until(lambda: not self._count_uncommitted_files(), RECOVERY_TIMEOUT_SECONDS)
         if options.starts_with_segments:
             self.compact_and_release(self.session)
 
@@ -125,6 +127,11 @@ class Testbed:
         load.record_final_state(self.session, lambda: self._find_surplus_files() + find_corrupt_files())
         for deletion in read_deletions(self.cluster.log_directory):
             self.history.record_event("deletion", get_time(), replica_count=self._replica_count, **deletion)
+
+    def _count_uncommitted_files(self) -> int:
+        """Valid only before any deletion or compaction."""
+        file_count = sum(len(node.list_files("tiles")) for node in self.cluster.get_nodes("storage"))
+        return file_count - sum(len(tile["replicas"]) for tile in self.session.client.list_tiles(self.target.dataset))
 
     def _find_surplus_files(self) -> list[str]:
         """Compare the disks with the catalog: one file per replica of a live tile, and nothing else."""

@@ -9,12 +9,13 @@ from collections import Counter
 
 import psutil
 
-from runner.jobs import DURATIONS_FILE, OUTPUT_DIRECTORY, Job, discover_jobs, select_jobs
+from runner.jobs import DURATIONS_FILE, OUTPUT_DIRECTORY, Job, discover_jobs, get_output_directory, select_jobs
 from runner.results import Outcome, Result
 from runner.scheduler import Scheduler
 
 _DEFAULT_PATTERNS = ["java", "python", "workloads"]
 _USABLE_MEMORY_SHARE = 0.85
+_SUMMARY_LINE_COUNT = 5
 
 
 def list_cores() -> list[int]:
@@ -29,6 +30,14 @@ def write_durations(jobs: list[Job], measured_durations: dict[str, int]) -> None
     (OUTPUT_DIRECTORY / DURATIONS_FILE.name).write_text(json.dumps(durations, indent=2, sort_keys=True) + "\n")
 
 
+def print_log_end(job_name: str) -> None:
+    """Repeat the cause of a script's failure, since a CI service may keep only the end of the output."""
+    log_file = get_output_directory(job_name) / "output.log"
+    if os.path.isfile(log_file):  # false for the name of a test, which can be too long for a path
+        for line in log_file.read_text(errors="replace").splitlines()[-_SUMMARY_LINE_COUNT:]:
+            print(f"  | {line if len(line) <= 300 else f'{line[:150]} ... {line[-150:]}'}")
+
+
 def print_summary(results: list[Result]) -> bool:
     """Print every result but the passes, and the counts. Return whether the run has passed."""
     print()
@@ -36,6 +45,8 @@ def print_summary(results: list[Result]) -> bool:
         for result in (result for result in results if result.outcome is outcome):
             first_line = result.message.strip().partition("\n")[0]
             print(f"{outcome.value}: {result.test_name}: {first_line[:200]}")
+            if outcome is Outcome.FAILED:
+                print_log_end(result.test_name)
     counts = Counter(result.outcome for result in results)
     skipped_count = counts[Outcome.SKIPPED] + counts[Outcome.EXPECTED_FAILURE]
     print(f"{counts[Outcome.PASSED]} passed, {counts[Outcome.FAILED]} failed, {skipped_count} skipped")

@@ -94,6 +94,13 @@ def test_absent_input_and_failed_dependency_do_not_pass() -> None:
     assert [get_outcomes(job_results) for job_results in results.values()] == [[Outcome.FAILED]] * 3
 
 
+def test_summary_has_the_cause_of_a_failed_script(capsys: pytest.CaptureFixture[str]) -> None:
+    results = run_jobs(Job(name="script", command=["sh", "-c", "echo the cause; exit 1"]))["script"]
+    capsys.readouterr()
+    assert not print_summary(results)
+    assert "  | the cause\n0 passed, 1 failed" in capsys.readouterr().out
+
+
 def test_timeout_kills_the_job_and_its_daemons(tmp_path: Path) -> None:
     command = ["sh", "-c", '(setsid sleep 600 & echo $! >"$0"); exec sleep 600', str(tmp_path / "pid")]
     [result] = run_jobs(Job(name="hung", command=command, estimated_seconds=0), min_timeout_seconds=5)["hung"]

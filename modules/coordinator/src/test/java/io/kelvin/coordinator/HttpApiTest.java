@@ -919,6 +919,21 @@ class HttpApiTest {
   }
 
   @Test
+  void busyLeaderDoesNotReportItselfAsDead() {
+    cluster.network.requestDelayMillis =
+        call -> call.method().name().equals("check_ready") ? 600 : 1;
+    var status = getJson(200, "GET", "/v1/cluster", "");
+    assertEquals(
+        List.of(status.get("leader")),
+        Json.getList(status, "nodes").stream()
+            .map(node -> Json.asObject(node, "node"))
+            .filter(node -> "coordinator".equals(node.get("role")))
+            .filter(node -> "live".equals(node.get("state")))
+            .map(node -> node.get("id"))
+            .toList());
+  }
+
+  @Test
   void drainIsRefusedWhenTooFewNodesWouldRemain() {
     assertEquals(
         "draining", getJson(200, "PUT", "/v1/cluster/nodes/storage-0/drain", "").get("state"));

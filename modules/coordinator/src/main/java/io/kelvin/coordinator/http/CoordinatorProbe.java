@@ -28,26 +28,28 @@ final class CoordinatorProbe {
       new Method<>(221, "check_ready", StringValue.parser(), BoolValue.parser());
 
   private final LeaderTerm.Environment environment;
+  private final String selfId;
+  private final LongPredicate hasCertificateFault;
 
   CoordinatorProbe(
       LeaderTerm.Environment environment, String selfId, LongPredicate hasCertificateFault) {
     this.environment = environment;
-    environment
-        .transport()
-        .register(
-            CHECK_READY,
-            environment.loop(),
-            request -> {
-              if (!request.getValue().isEmpty() && !request.getValue().equals(selfId)) {
-                throw new KelvinException(
-                    ErrorCode.NOT_FOUND, "this coordinator has the id " + selfId);
-              }
-              if (!environment.log().isReady()) {
-                throw new KelvinException(ErrorCode.REFUSED, "the coordinator is catching up");
-              }
-              return CompletableFuture.completedFuture(
-                  BoolValue.of(hasCertificateFault.test(environment.loop().getEpochMillis())));
-            });
+    this.selfId = selfId;
+    this.hasCertificateFault = hasCertificateFault;
+    environment.transport().register(CHECK_READY, environment.loop(), this::checkReady);
+  }
+
+  private CompletableFuture<BoolValue> checkReady(StringValue request) {
+    if (!request.getValue().isEmpty() && !request.getValue().equals(selfId)) {
+      return CompletableFuture.failedFuture(
+          new KelvinException(ErrorCode.NOT_FOUND, "this coordinator has the id " + selfId));
+    }
+    if (!environment.log().isReady()) {
+      return CompletableFuture.failedFuture(
+          new KelvinException(ErrorCode.REFUSED, "the coordinator is catching up"));
+    }
+    return CompletableFuture.completedFuture(
+        BoolValue.of(hasCertificateFault.test(environment.loop().getEpochMillis())));
   }
 
   /** Returns the names of the states by node id, on the event loop. */
@@ -61,17 +63,20 @@ final class CoordinatorProbe {
   }
 
   private CompletableFuture<String> getState(RaftMember member) {
-    return environment
-        .transport()
-        .call(member.address(), CHECK_READY, StringValue.of(member.id()), TIMEOUT_MILLIS)
-        .handleAsync(
-            (response, failure) -> {
-              if (failure == null) {
-                return response.getValue() ? CERTIFICATE_FAULT_STATE : "live";
-              }
-              boolean isRunning = KelvinException.from(failure).getCode() == ErrorCode.REFUSED;
-              return isRunning ? "starting" : "dead";
-            },
-            environment.loop());
+    StringValue request = StringValue.of(member.id());
+    // A call to itself can time out on a busy coordinator, which would then report itself as dead.
+    CompletableFuture<BoolValue> reply =
+        member.id().equals(selfId)
+            ? checkReady(request)
+            : environment.transport().call(member.address(), CHECK_READY, request, TIMEOUT_MILLIS);
+    return reply.handleAsync(
+        (response, failure) -> {
+          if (failure == null) {
+            return response.getValue() ? CERTIFICATE_FAULT_STATE : "live";
+          }
+          boolean isRunning = KelvinException.from(failure).getCode() == ErrorCode.REFUSED;
+          return isRunning ? "starting" : "dead";
+        },
+        environment.loop());
   }
 }
