@@ -1,6 +1,6 @@
 # K1001: scenarios ask for the status once, with 1.5 s
 
-- **Found by** CI: `roll_back_all_coordinators_across_restore` failed, and its log was not kept. With three scenarios on five busy cores it failed in 3 of 4 runs, each time in the same request.
+- **Found by** CI: `roll_back_all_coordinators_across_restore` failed, and its log was not kept. With three scenarios on five busy cores it failed in 3 of 5 runs, each time in the same request.
 - **Cause.** The harness's own transport had no retries, which polls need in order to keep their timeouts. About 30 single reads used it too, so each had one attempt of 1.5 s.
   The first status of a JVM that has just started, beside seven others, takes longer. Every client would repeat the request, and no promise covers one attempt.
 - **Fix.** That transport retries as a client does, except inside `wait_until` and in the fault injector, which behave as before.
