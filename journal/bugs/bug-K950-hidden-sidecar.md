@@ -14,3 +14,16 @@
 | Refuse if a manifest lists the sidecar | Such a line already fails the command, as a file of no supported format |
 
 - **Test.** `test_hidden_sidecar_is_applied_or_refused` is expected to fail.
+
+## Why no fix exists
+
+A client's outcome is a function of the replies that it gets. Let one server have no sidecar, and another refuse one, and let both answer 403 to every name but the image's, with any method,
+query or listing. Every request then has the same reply from both, so further probes cannot help. The only outcome that is not wrong on the second is a refusal, which refuses the first too.
+A presigned URL is the first server, since its signature is checked before the name. A second attempt considered these too:
+
+| Option | Verdict |
+|---|---|
+| Compare the error bodies of the sidecar and of an impossible name | They differ only on a server that reveals existence; the case is one that does not |
+| Refuse if another tile of the dataset was read with a sidecar | A guess, since most sidecars hold only statistics. It does not help the first file, or a dataset whose files all come from that server |
+
+Where a reply does differ, or the tile itself was read with a sidecar before, the image is refused. [K1102](bug-K1102-redirect-with-query-loses-sidecar.md) was such a case, and is fixed.

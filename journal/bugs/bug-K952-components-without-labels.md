@@ -12,3 +12,10 @@
 | Record the declarations of an earlier tile when its file is ingested again | Done, at feature level 7, for the first tile that adds a property. It protects a dataset of which one file is ingested again before the first new one. A rerun that contradicts the dataset records nothing, and keeps its acknowledgement |
 
 - **Tests.** `test_bands_without_labels_in_another_order_are_not_mixed` is expected to fail. `test_rerun_records_the_band_descriptions_of_an_earlier_tile` covers the rerun.
+
+## Why no fix exists
+
+A verdict is a function of the new file and of what the cluster has stored. For any two arrays, a file with the bands (VH, VV) has the bytes of one with the bands (VV, VH) in another scene, so a
+rule that refuses the first refuses the second, which is ordinary. Likewise, two files that differ only in their band descriptions gave one and the same tile before feature level 6, so nothing
+stored tells which of them a new file contradicts. A second attempt considered reading the earlier file again from its recorded source. That is a path on the client, or a URL without its credentials, so only
+the user's rerun can do it, which is the third option above.

@@ -14,6 +14,8 @@ import zipfile
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
+import netCDF4
+import numpy as np
 import pytest
 from clusters.local import LocalCluster
 
@@ -184,16 +186,45 @@ def test_loses_no_file_that_resembles_another(cluster: LocalCluster, client: kel
     assert "not supported" in errors["B04.jp2"]
 
 
-def test_reads_or_names_variants_of_gnu_tar(client: kelvin.Client, tmp_path: Path) -> None:
+def test_reads_variants_of_gnu_tar(client: kelvin.Client, tmp_path: Path) -> None:
     write_granule(tmp_path / "data/a.nc", 0)
     subprocess.run(["tar", "--listed-incremental=snapshot", "-cf", "incremental.tar", "data"], cwd=tmp_path, check=True)
     client.ingest("incremental", tmp_path / "incremental.tar")
     assert sum_by_day(client, "incremental") == {0: PIXEL_COUNT}
 
-    with (tmp_path / f"data/{'x' * 100}.nc").open("wb") as file:
-        for index in range(8):  # a header holds four extents
-            file.seek(index << 16)
-            file.write(b"data")
+    # A header holds four extents, and each extension record 21.
+    with netCDF4.Dataset(write_granule(path := tmp_path / f"data/{'x' * 100}.nc", 1), "a") as file:
+        file.createDimension("block", 30)
+        file.createDimension("byte", 1 << 14)
+        file.createVariable("padding", "i1", ("block", "byte"))[:] = np.arange(1 << 14) == 0
+    content = path.read_bytes()
+    with path.open("wb") as sparse_file:
+        sparse_file.truncate(len(content))
+        for offset in range(0, len(content), 4096):
+            if any(block := content[offset : offset + 4096]):
+                sparse_file.seek(offset)
+                sparse_file.write(block)
     subprocess.run(["tar", "--sparse", "--format=gnu", "-cf", "sparse.tar", "data"], cwd=tmp_path, check=True)
-    with pytest.raises(kelvin.IngestError, match="sparse member"):
-        client.ingest("sparse", tmp_path / "sparse.tar")
+    with tarfile.open(tmp_path / "sparse.tar") as archive:
+        assert len(archive.getmember(f"data/{path.name}").sparse or b"") > 25
+    client.ingest("sparse", tmp_path / "sparse.tar")
+    client.ingest("plain", tmp_path / "data")
+    assert sum_by_day(client, "sparse") == sum_by_day(client, "plain")
+    assert len(sum_by_day(client, "sparse")) == 2
+
+
+def test_rerun_with_another_spelling_of_the_instant_is_no_conflict(client: kelvin.Client, tmp_path: Path) -> None:
+    raster = write_raster(tmp_path / "a.tif", 1)
+
+    def ingest_at(dataset: str, time: str) -> int:
+        (manifest := tmp_path / "list.jsonl").write_text(json.dumps({"source": str(raster), "time": time}))
+        (tile,) = client.ingest(dataset, manifest=manifest)
+        return tile.version
+
+    spellings = ["2026-01-02T00:00:00+00:00", "2026-01-02T01:00:00+01:00", "2026-01-02T00:00:00.000Z"]
+    for index, first_spelling in enumerate(spellings):
+        dataset = f"spelling_{index}"
+        version = ingest_at(dataset, first_spelling)
+        assert {ingest_at(dataset, time) for time in [*spellings, "2026-01-02T00:00:00Z"]} == {version}
+    with pytest.raises(kelvin.IngestError, match="--replace"):
+        ingest_at("spelling_0", "2026-01-02T00:00:01Z")

@@ -181,6 +181,40 @@ def test_member_replaces_only_a_tile_that_it_covers(
     assert sum_by_day(client, "series") == dict.fromkeys(range(1, 7), 3 * PIXEL_COUNT) | {20: 4 * PIXEL_COUNT}
 
 
+@pytest.mark.parametrize("replace", [False, True])
+def test_keep_both_keeps_the_member_of_another_archive(client: kelvin.Client, tmp_path: Path, replace: bool) -> None:
+    for run in (1, 2):
+        archive = write_series(tmp_path / f"run{run}.zip", range(2), run)
+        client.ingest(tmp_path.name, archive, keep_both=True, replace=replace)
+    assert sum_by_day(client, tmp_path.name) == dict.fromkeys(range(2), 3 * PIXEL_COUNT)
+
+
+@pytest.mark.parametrize("day_count", [10, 11], ids=["equal", "appended"])
+@pytest.mark.parametrize("difference", ["platform", "variable", "subset"])
+def test_member_replaces_no_tile_that_another_file_could_not(
+    client: kelvin.Client, tmp_path: Path, difference: str, day_count: int
+) -> None:
+    def load_series(name: str, days: range, value: int) -> xr.Dataset:
+        path = write_series(tmp_path / f"{name}.zip", days, value).with_suffix(".nc")
+        return xr.load_dataset(path, decode_times=False).assign_attrs(platform="Terra")
+
+    def write_member(name: str, series: xr.Dataset) -> Path:
+        series.to_netcdf(tmp_path / "member.nc")
+        return write_archive(tmp_path / f"{name}.zip", tmp_path / "member.nc", "data.nc")
+
+    stored, new = load_series("stored", range(10), 1), load_series("new", range(day_count), 2)
+    if difference == "platform":
+        new = new.assign_attrs(platform="Aqua")
+    elif difference == "variable":
+        stored["wind"] = stored.sst + stored.lat
+    else:
+        new = new.isel(time=[0, 9, *range(10, day_count)])
+    client.ingest(tmp_path.name, write_member("first", stored))
+    with pytest.raises(kelvin.IngestError, match="the live tile"):
+        client.ingest(tmp_path.name, write_member("second", new), replace=True)
+    assert sum_by_day(client, tmp_path.name) == dict.fromkeys(range(10), PIXEL_COUNT)
+
+
 def test_member_is_added_beside_that_of_another_source(client: kelvin.Client, tmp_path: Path) -> None:
     client.ingest("beside", write_series(tmp_path / "z.zip", range(1), 1))
     sources = [write_series(tmp_path / "a.zip", range(1, 2), 1), tmp_path / "z.zip"]

@@ -70,6 +70,17 @@ def test_finds_remote_sidecars(
     assert_scaled_and_then_skipped(client, tmp_path.name, f"{server.url}/{url_path}")
 
 
+def test_finds_sidecar_beside_a_redirect_with_a_query(client: kelvin.Client, server: FileServer) -> None:
+    write_scaled_raster(server.directory / "2026/a.tif")
+    server.redirects["/latest.tif"] = "/2026/a.tif?version=3"
+    assert_scaled_and_then_skipped(client, "redirect_query", f"{server.url}/latest.tif")
+
+    server.redirects["/latest.tif"] = "/2026/a.tif?X-Amz-Signature=1"
+    server.faults["/2026/a.tif.aux.xml"] = [403]
+    with pytest.raises(kelvin.IngestError, match=r"aux\.xml: HTTP status 403"):
+        client.ingest("redirect_signed", f"{server.url}/latest.tif", **OPTIONS)
+
+
 def test_finds_sidecars_in_listing_of_bucket(
     client: kelvin.Client, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -11,12 +11,22 @@ public record DuplicateTile(String tileId, long version) {
       Pattern.compile(
           "(?s)the live tile \"(.*)\" \\(version (\\d{1,18})\\) has the same positions and times, and ");
 
+  private static final String REPLACEMENT_ADVICE =
+      " to supersede that tile, use --keep-both to count the readings of both, or use another dataset";
+
   /** Names the tile in full, since the ids of reprocessed granules differ only near the end. */
   public KelvinException createConflict(String explanation) {
     return new KelvinException(
         ErrorCode.CONFLICT,
         "the live tile \"%s\" (version %d) has the same positions and times, and %s"
             .formatted(tileId, version, explanation));
+  }
+
+  /**
+   * Returns whether the conflict {@code failure} says that {@code --replace} would end its tile.
+   */
+  public static boolean permitsReplacement(KelvinException failure) {
+    return String.valueOf(failure.getMessage()).endsWith(REPLACEMENT_ADVICE);
   }
 
   /** Returns the tile that {@code failure} names, if {@link #createConflict} created it. */

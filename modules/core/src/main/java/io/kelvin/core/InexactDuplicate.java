@@ -7,7 +7,8 @@ import java.util.regex.Pattern;
 /**
  * A duplicate of an upload that is no {@link DuplicateTile}, as the upload's conflict names it.
  *
- * @param isCovered whether the upload has the tile's area and time
+ * @param isCovered whether the upload has the tile's area, time, variables and coordinates, and
+ *     over half of its valid readings
  */
 public record InexactDuplicate(String tileId, boolean isCovered) {
   private static final String COVERAGE_SUFFIX = "; this file covers that tile's area and time";

@@ -16,12 +16,9 @@ import java.util.zip.CRC32;
 import java.util.zip.CheckedInputStream;
 import java.util.zip.ZipException;
 import org.apache.commons.compress.archivers.tar.TarArchiveEntry;
-import org.apache.commons.compress.archivers.tar.TarArchiveInputStream;
-import org.apache.commons.compress.archivers.tar.TarConstants;
 import org.apache.commons.compress.archivers.zip.ZipArchiveEntry;
 import org.apache.commons.compress.archivers.zip.ZipFile;
 import org.apache.commons.io.input.BoundedInputStream;
-import org.jspecify.annotations.Nullable;
 
 /** Extracts tar and zip archives. Links are created last, and only to other members. */
 public final class Archives {
@@ -115,9 +112,9 @@ public final class Archives {
     try (InputStream file = Files.newInputStream(archive);
         BoundedInputStream bytes =
             BoundedInputStream.builder().setInputStream(packaging.decompressStream(file)).get();
-        var tar = new TarArchiveInputStream(bytes, "UTF-8")) {
+        var tar = new GnuTarInputStream(bytes)) {
       long membersEnd = 0;
-      for (TarArchiveEntry entry; (entry = readHeader(tar)) != null; ) {
+      for (TarArchiveEntry entry; (entry = tar.getNextEntry()) != null; ) {
         if (!entry.isCheckSumOK()) {
           throw new IOException("a header fails its checksum");
         }
@@ -147,31 +144,6 @@ public final class Archives {
       if (bytes.getCount() - membersEnd < TAR_END_BYTES) {
         throw new IOException("it has no end marker");
       }
-    }
-  }
-
-  /** After a long name, the library reads the extension of a GNU sparse map twice. */
-  private static @Nullable TarArchiveEntry readHeader(TarArchiveInputStream tar)
-      throws IOException {
-    try {
-      TarArchiveEntry entry = tar.getNextEntry();
-      checkSparseMap(entry);
-      return entry;
-    } catch (IOException failure) {
-      checkSparseMap(tar.getCurrentEntry());
-      throw failure;
-    }
-  }
-
-  private static void checkSparseMap(@Nullable TarArchiveEntry entry) {
-    if (entry != null
-        && entry.isOldGNUSparse()
-        && entry.isExtended()
-        && entry.getName().getBytes(StandardCharsets.UTF_8).length >= TarConstants.NAMELEN) {
-      throw new KelvinException(
-          ErrorCode.INVALID_INPUT,
-          "the sparse member '%s' has a path of 100 bytes or more, which is not supported in GNU's format; extract the archive, or create it with --format=pax"
-              .formatted(entry.getName()));
     }
   }
 

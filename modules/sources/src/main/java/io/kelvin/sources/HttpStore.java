@@ -8,6 +8,7 @@ import java.io.InputStream;
 import java.net.ProxySelector;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -90,8 +91,8 @@ final class HttpStore implements AutoCloseable {
 
     private volatile URI redirectedUri;
 
-    /** The file's last URL without a query, not a login's. A signature is valid for one file. */
-    private volatile URI unsignedUri;
+    /** The file's URLs in its last request, starting with its own. A login's are none. */
+    private volatile List<URI> addressUris;
 
     private HttpFile(URI uri, LinkOptions options, URI credentialUri) {
       if (uri.getHost() == null || String.valueOf(uri.getRawAuthority()).endsWith(":")) {
@@ -101,7 +102,7 @@ final class HttpStore implements AutoCloseable {
       this.options = options;
       this.credentialUri = uri.getUserInfo() == null ? credentialUri : uri;
       redirectedUri = uri;
-      unsignedUri = uri;
+      addressUris = List.of(uri);
     }
 
     /** Resolves a link of this file's content, which has been opened. */
@@ -176,9 +177,13 @@ final class HttpStore implements AutoCloseable {
 
     @Override
     public List<RemoteFile> listAddresses() {
-      return unsignedUri.equals(uri)
-          ? List.of(this)
-          : List.of(this, new HttpFile(unsignedUri, LinkOptions.NONE, credentialUri));
+      return addressUris.stream()
+          .<RemoteFile>map(
+              address ->
+                  address.equals(uri)
+                      ? this
+                      : new HttpFile(address, LinkOptions.NONE, credentialUri))
+          .toList();
     }
 
     private void checkStatus(Reply reply) throws IOException {
@@ -221,18 +226,18 @@ final class HttpStore implements AutoCloseable {
     /** Sets {@code hasLogin} if a redirect sets a cookie. */
     private Reply followRedirects(String method, AtomicBoolean hasLogin) throws IOException {
       URI target = uri;
-      unsignedUri = uri;
+      List<URI> addresses = new ArrayList<>(List.of(uri));
       for (int redirectCount = 0; redirectCount <= MAX_REDIRECT_COUNT; redirectCount++) {
         Reply reply = sendOnce(method, target);
         int status = reply.response().getCode();
         Optional<String> next = reply.findHeader("Location");
-        if (next.isEmpty() || !List.of(301, 302, 303, 307, 308).contains(status)) {
-          unsignedUri = target.getRawQuery() == null ? target : unsignedUri;
-          return reply;
+        boolean isLast = next.isEmpty() || !List.of(301, 302, 303, 307, 308).contains(status);
+        if (!addresses.contains(target) && isAddress(target, isLast, addresses.getLast())) {
+          addresses.add(target);
         }
-        if (target.getRawQuery() == null
-            && target.getRawPath().matches("(?i).*\\.tiff?(\\.\\w+)?")) {
-          unsignedUri = target;
+        if (isLast) {
+          addressUris = List.copyOf(addresses);
+          return reply;
         }
         reply.close();
         reply.findHeader("Set-Cookie").ifPresent(_ -> hasLogin.set(true));
@@ -335,6 +340,20 @@ final class HttpStore implements AutoCloseable {
   private static boolean isConfidential(URI target) {
     return target.getScheme().equals("https")
         || target.getHost().matches("localhost|127\\.0\\.0\\.1");
+  }
+
+  /**
+   * Returns whether a sidecar can be beside {@code target}, to which {@code previous} has led. A
+   * server that signs the URL of a file in a directory of the same name signs its sidecars' too.
+   */
+  private static boolean isAddress(URI target, boolean isLast, URI previous) {
+    boolean hasImageName = target.getRawPath().matches("(?i).*\\.tiff?(\\.\\w+)?");
+    if (target.getRawQuery() == null) {
+      return isLast || hasImageName;
+    }
+    String directoryAndName = previous.getRawPath().replaceFirst(".*(/[^/]*/[^/]*)$", "$1");
+    return hasImageName
+        && !(Urls.isSigned(target) && target.getRawPath().endsWith(directoryAndName));
   }
 
   private static String getLastSegment(String path) {

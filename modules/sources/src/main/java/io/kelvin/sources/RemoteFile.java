@@ -18,7 +18,7 @@ public interface RemoteFile extends SourceFile {
     return false;
   }
 
-  /** Returns this file, and the unsigned URL to which its last request was redirected. */
+  /** Returns this file, and the URLs of it to which its last request was redirected. */
   default List<RemoteFile> listAddresses() {
     return List.of(this);
   }

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,7 @@ record StacBands(
     Collection<Object> allAssets) {
   private static final String SCALE = "raster:scale";
   private static final String OFFSET = "raster:offset";
+  private static final List<String> NAME_KEYS = List.of("eo:common_name", "common_name", "name");
 
   /**
    * Earth Search states the offset of Sentinel-2 even where these say that the pixels include it.
@@ -57,12 +59,75 @@ record StacBands(
   @Nullable String findDefinitionMismatch() {
     int assetBandCount = listBands(asset).size();
     List<Map<String, Object>> definedBands = listBands(definition);
-    return assetBandCount > 0
-            && assetBandCount != definedBands.size()
-            && definedBands.stream().anyMatch(StacBands::hasScaling)
+    if (definedBands.stream().noneMatch(StacBands::hasScaling)) {
+      return null;
+    }
+    int alignedCount = alignDefinedBands().size();
+    if (alignedCount == 0) {
+      return "it lists other bands for the asset than the item does";
+    }
+    return assetBandCount > 0 && assetBandCount != alignedCount
         ? "it lists %d band(s) for the asset, but the item lists %d"
             .formatted(definedBands.size(), assetBandCount)
         : null;
+  }
+
+  /**
+   * Returns the collection's bands in the order of the asset's names, if it has them all. Otherwise
+   * it returns them by index, or none if a name is at another index.
+   */
+  private List<Map<String, Object>> alignDefinedBands() {
+    List<Map<String, Object>> definedBands = listBands(definition);
+    List<Set<Object>> assetNames = listNameSets(asset);
+    List<Set<Object>> definedNames = listNameSets(definition);
+    if (assetNames.isEmpty() || definedNames.size() != definedBands.size()) {
+      return definedBands;
+    }
+    List<Map<String, Object>> alignedBands = new ArrayList<>();
+    boolean isReordered = false;
+    for (int index = 0; index < assetNames.size(); index++) {
+      Set<Object> names = assetNames.get(index);
+      List<Integer> matches = findBestMatches(names, definedNames);
+      if (matches.contains(index) || matches.size() == 1) {
+        alignedBands.add(definedBands.get(matches.contains(index) ? index : matches.getFirst()));
+      }
+      isReordered |= !matches.isEmpty() && !matches.contains(index);
+    }
+    if (alignedBands.size() == assetNames.size()) {
+      return alignedBands;
+    }
+    return isReordered ? List.of() : definedBands;
+  }
+
+  /** Several bands can have one common name, so those with the most equal names count. */
+  private static List<Integer> findBestMatches(Set<Object> names, List<Set<Object>> candidates) {
+    List<Long> counts =
+        candidates.stream().map(other -> other.stream().filter(names::contains).count()).toList();
+    long maxCount = counts.stream().reduce(1L, Math::max);
+    return IntStream.range(0, counts.size())
+        .filter(i -> counts.get(i) == maxCount)
+        .boxed()
+        .toList();
+  }
+
+  /** Returns the names and common names of each band, or no band if none has one. */
+  private static List<Set<Object>> listNameSets(Map<String, Object> owner) {
+    for (String key : List.of("bands", "eo:bands")) {
+      List<?> bands = owner.get(key) instanceof List<?> list ? list : List.of();
+      List<Set<Object>> nameSets = bands.stream().map(StacBands::collectNames).toList();
+      if (nameSets.stream().anyMatch(names -> !names.isEmpty())) {
+        return nameSets;
+      }
+    }
+    return List.of();
+  }
+
+  private static Set<Object> collectNames(@Nullable Object band) {
+    return band instanceof Map<?, ?> fields
+        ? NAME_KEYS.stream()
+            .flatMap(key -> Stream.<Object>ofNullable(fields.get(key)))
+            .collect(Collectors.toSet())
+        : Set.of();
   }
 
   /** The item's list counts unless the asset has its own, or it repeats those of other assets. */
@@ -85,7 +150,7 @@ record StacBands(
 
   private List<SourceEntry.Band> parseBands(List<Map<String, Object>> itemBands) {
     List<Map<String, Object>> assetBands = listBands(asset);
-    List<Map<String, Object>> definedBands = listBands(definition);
+    List<Map<String, Object>> definedBands = alignDefinedBands();
     int bandCount =
         Stream.of(assetBands, definedBands, itemBands)
             .mapToInt(List::size)
@@ -129,7 +194,7 @@ record StacBands(
   }
 
   private static String getBandName(@Nullable Object band) {
-    for (String key : List.of("eo:common_name", "common_name", "name")) {
+    for (String key : NAME_KEYS) {
       if (band instanceof Map<?, ?> fields && fields.get(key) instanceof String name) {
         return name;
       }

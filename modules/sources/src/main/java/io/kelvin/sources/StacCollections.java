@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Fetches the {@code item_assets} of each collection that items link to, once. */
@@ -41,11 +42,19 @@ final class StacCollections {
     if (parent != null && id != null && id.equals(parent.id)) {
       return parent.definitions;
     }
-    return fetchLinkedDefinitions(document, item)
-        .orElse(parent != null && id == null ? parent.definitions : Map.of());
+    Collection impliedCollection = id == null ? parent : null;
+    try {
+      return fetchLinkedDefinitions(document, item)
+          .orElse(impliedCollection == null ? Map.of() : impliedCollection.definitions);
+    } catch (KelvinException failure) {
+      if (impliedCollection == null || failure.getCode() != ErrorCode.NOT_FOUND) {
+        throw failure;
+      }
+      return impliedCollection.definitions;
+    }
   }
 
-  /** Returns none if {@code item} links to no collection that exists. */
+  /** Returns none if {@code item} has no link. A link states that the collection exists. */
   private Optional<Map<String, Object>> fetchLinkedDefinitions(
       SourceFile document, Map<String, Object> item) {
     List<Map<String, Object>> links = StacReader.listLinks(item, "collection");
@@ -59,11 +68,9 @@ final class StacCollections {
     if (!definitionsByLocation.containsKey(location)) {
       definitionsByLocation.put(location, Optional.empty());
       try {
-        addCollection(file, StacReader.fetchDocument(file));
+        addCollection(file, fetchCollection(file));
       } catch (KelvinException failure) {
-        if (failure.getCode() != ErrorCode.NOT_FOUND) {
-          failuresByLocation.put(location, failure);
-        }
+        failuresByLocation.put(location, failure);
       }
     }
     KelvinException failure = failuresByLocation.get(location);
@@ -71,5 +78,16 @@ final class StacCollections {
       throw failure;
     }
     return definitionsByLocation.getOrDefault(location, Optional.empty());
+  }
+
+  /** Some servers send an error with status 200. Before STAC 1.0, a collection had no type. */
+  private static Map<String, Object> fetchCollection(SourceFile file) {
+    Map<String, Object> document = StacReader.fetchDocument(file);
+    if (!"Collection".equals(document.get("type"))
+        && Stream.of("item_assets", "stac_version").noneMatch(document::containsKey)) {
+      throw new KelvinException(
+          ErrorCode.INVALID_INPUT, file.getLocation() + " is no STAC collection");
+    }
+    return document;
   }
 }

@@ -300,11 +300,40 @@ class ListingsTest implements SourceListener {
   }
 
   @ParameterizedTest
-  @CsvSource({"403, true", "404, false"})
-  void distinguishesRefusedFromAbsentCollection(int status, boolean isUnknown) {
+  @ValueSource(ints = {403, 404, 200})
+  void reportsLinkedCollectionThatCannotBeRead(int status) {
     server.setText("/item", formatItem("a", "", "", "{'rel': 'collection', 'href': 'collection'}"));
-    server.setRoute("/collection", _ -> Reply.ofStatus(status, Map.of()));
+    if (status == 200) {
+      server.setText("/collection", "{'code': 'Unauthorized'}");
+    } else {
+      server.setRoute("/collection", _ -> Reply.ofStatus(status, Map.of()));
+    }
     readStac(server.getUrl() + "/item");
+    assertTrue(getAsset().collectionFailure() != null);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "red nir,  '[2.0, 3.0]',   false",
+    "nir red,  '[3.0, 2.0]',   false",
+    "nir,      '[3.0]',        false",
+    "B4 B8,    '[2.0, 3.0]',   false",
+    "nir blue, '[null, null]', true",
+  })
+  void assignsScalesOfCollectionByBandName(String names, String expectedScales, boolean isUnknown) {
+    String bands = "'bands': [{'name': '" + names.replace(" ", "'}, {'name': '") + "'}]";
+    server.setText(
+        "/item", formatItem("a", bands, "", "{'rel': 'collection', 'href': 'collection'}"));
+    server.setText(
+        "/collection",
+        """
+        {'item_assets': {'red': {'eo:bands': [{'name': 'B04', 'common_name': 'red'}, {'name': 'nir'}],
+                                 'raster:bands': [{'scale': 2}, {'scale': 3}]}}}
+        """);
+    readStac(server.getUrl() + "/item");
+    assertEquals(
+        expectedScales,
+        getAsset().bands().stream().map(SourceEntry.Band::scale).toList().toString());
     assertEquals(isUnknown, getAsset().collectionFailure() != null);
   }
 

@@ -122,6 +122,8 @@ public record FileOpener(
     // bytes.
     return Stream.of(all, none, all.withScales(none.scales()), none.withScales(all.scales()))
         .flatMap(options -> listVariants(options).stream())
+        .flatMap(
+            options -> InstantSpellings.listVariants(options, Objects.equals(options.time(), time)))
         .map(IngestOptions::toString)
         .distinct()
         .toList();

@@ -10,7 +10,6 @@ import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
 import io.kelvin.format.TileFormat;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -285,18 +284,24 @@ public final class IngestPipeline {
   private Map<String, Object> sendTile(
       TileInput input, String tileId, TileUpload upload, ConflictOptions options) {
     byte[] bytes = upload.tile().bytes();
-    Iterator<String> otherTexts = input.listOptionsTexts().listIterator(1);
-    String contentHash = upload.contentHash();
-    while (true) {
-      try {
-        return uploader.uploadTile(
-            tileId, bytes, contentHash, upload.metadata(), input.getLocation(), options);
-      } catch (KelvinException failure) {
-        if (failure.getCode() != ErrorCode.CONFLICT || !otherTexts.hasNext()) {
-          throw failure;
-        }
-        contentHash = upload.computeHash(otherTexts.next());
+    Function<String, Map<String, Object>> send =
+        contentHash ->
+            uploader.uploadTile(
+                tileId, bytes, contentHash, upload.metadata(), input.getLocation(), options);
+    try {
+      return send.apply(upload.contentHash());
+    } catch (KelvinException failure) {
+      if (failure.getCode() != ErrorCode.CONFLICT) {
+        throw failure;
       }
+      List<String> otherTexts = input.listOptionsTexts().stream().skip(1).toList();
+      Optional<Map<String, Object>> liveTile =
+          otherTexts.isEmpty() ? Optional.empty() : uploader.findTile(tileId);
+      return liveTile
+          .map(tile -> Json.getString(tile, "content_hash"))
+          .filter(hash -> upload.hasHashWithAny(otherTexts, hash))
+          .map(send)
+          .orElseThrow(() -> failure);
     }
   }
 

@@ -179,7 +179,10 @@ final class TileTarget {
         }
         return Optional.empty();
       }
-      if (duplicateId.filter(candidateIds::contains).isPresent()) {
+      // Under the tile's own id, none of the catalog's conditions for ending it would apply.
+      if (duplicateId.filter(candidateIds::contains).isPresent()
+          && !options.keepBoth()
+          && DuplicateTile.permitsReplacement(failure)) {
         settleId(duplicateId.get()); // The member is that tile's revision.
         return Optional.empty();
       }

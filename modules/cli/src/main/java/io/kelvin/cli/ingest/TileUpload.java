@@ -32,14 +32,16 @@ record TileUpload(EncodedTile tile, TileFormat format, String contentHash, TileM
       @Nullable String storedHash) {
     if (storedHash != null) {
       EncodedTile tile = TileEncoder.encode(content.data(), TileFormat.VERSION_1);
-      if (optionsTexts.stream()
-          .anyMatch(text -> computeHash(tile, TileFormat.VERSION_1, text).equals(storedHash))) {
+      if (computeHashes(tile, TileFormat.VERSION_1, optionsTexts).contains(storedHash)) {
         return new TileUpload(tile, TileFormat.VERSION_1, storedHash, content.metadata());
       }
     }
     EncodedTile tile = TileEncoder.encode(content.data(), format);
     return new TileUpload(
-        tile, format, computeHash(tile, format, optionsTexts.getFirst()), content.metadata());
+        tile,
+        format,
+        computeHashes(tile, format, optionsTexts.subList(0, 1)).getFirst(),
+        content.metadata());
   }
 
   /** Returns the first and last time in milliseconds, which all exact duplicates share. */
@@ -56,13 +58,14 @@ record TileUpload(EncodedTile tile, TileFormat format, String contentHash, TileM
     return contentHash.length() == VERSION_1_HASH_LENGTH;
   }
 
-  /** Returns the content hash that this tile has with {@code optionsText}. */
-  String computeHash(String optionsText) {
-    return computeHash(tile, format, optionsText);
+  /** Returns whether this tile has the content hash {@code hash} with one of the texts. */
+  boolean hasHashWithAny(List<String> optionsTexts, String hash) {
+    return computeHashes(tile, format, optionsTexts).contains(hash);
   }
 
-  private static String computeHash(EncodedTile tile, TileFormat format, String optionsText) {
+  private static List<String> computeHashes(
+      EncodedTile tile, TileFormat format, List<String> optionsTexts) {
     String prefix = format == TileFormat.VERSION_1 ? "" : "%02x".formatted(format.getVersion());
-    return prefix + Sha256.computeHex(tile.bytes(), optionsText);
+    return Sha256.computeHexes(tile.bytes(), optionsTexts).stream().map(prefix::concat).toList();
   }
 }

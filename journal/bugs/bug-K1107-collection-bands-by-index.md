@@ -1,0 +1,8 @@
+# K1107: a STAC collection's scales went to the bands of other names
+
+- **Found by** a tester (a model), on a build after 0.6.0.
+- **How it showed.** The collection defined red and nir, and the asset listed nir and red. Each band got the other's scale.
+- **Cause.** `StacBands` paired lists of equal length by index.
+- **Fix.** They are paired by name or common name. If only some names match, and one at another index, the collection cannot be used.
+- **Cost.** None. Not changed: a list of fewer bands than the file has leaves the others raw, and a collection's `nodata` alone is dropped if its unnamed bands differ in number.
+- **Tests.** `ListingsTest.assignsScalesOfCollectionByBandName`.
