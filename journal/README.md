@@ -81,6 +81,7 @@ One file per design decision, with every option, its numbers and the wrong guess
 - [Matching components exactly](component-labels.md)
 - [Duplicates by granule identity and coinciding readings](duplicate-readings.md)
 - [Screening an upload's candidates: filters, an exact join and sketches](screening-candidates.md)
+- [An index of readings for the duplicate check](reading-index.md)
 - [An upload's candidates are fixed at its first decision](pending-uploads.md)
 - [Readings that two files repeat: masks or a conflict](repeated-readings.md)
 - [How the catalog knows that a variable is one quantity](variable-declarations.md)

@@ -81,6 +81,6 @@ Each is a single run on a local cluster, unless it states a count.
 | A midnight as float32, with a further variable, or beside a compacted tile | Conflicts |
 | Another `member` with equal values; forecasts that are dry in 80% of the cells, or have five classes | Accepted, the forecasts with a warning |
 | One common reading in two files of 100,000 points; a corner of one of eight neighbouring rasters, each with its own scalar coordinate | Conflicts. The corner was missed while only four such tiles were read |
-| One common reading among 60 files of points in one box and day | 4 of 10 files are accepted: [K920](bugs/bug-K920-few-repeated-readings-among-many-tiles.md) |
+| One common reading among 60 files of points in one box and day | 4 of 10 files were accepted, until the fix of [K920](bugs/bug-K920-few-repeated-readings-among-many-tiles.md) |
 
 If half or more of the common readings have different values, the equal ones cannot be told from chance. They count twice, as the different ones do, with a warning.

@@ -1,4 +1,4 @@
-# K920: a few repeated readings are missed among many overlapping tiles (open)
+# K920: a few repeated readings are missed among many overlapping tiles
 
 - **Found by** a test of the fix of [K840](bug-K840-shared-readings-count-twice.md).
 - **How it shows.** A dataset has 60 files of 2,000 random points in one box and day. Of 10 further files that each repeat one of their readings, 4 are accepted without a warning. Those readings count twice.
@@ -10,6 +10,6 @@
   | Are other forecasts, or overlap by as much and have another scalar coordinate | The 4 most similar |
   | Any others | 1,024 |
 
-- **Why it is open.** Reading every candidate makes the ingest of n files of one region and day quadratic. A sketch that proves the absence of one common reading needs several bits per reading, on the leader.
-- **Proposed fix.** Store a filter of positions and times per chunk in the tile, and merge those of a region and period into an index on the compute nodes.
-- **Test.** `CandidateSearchTest.tileWithOneCommonReadingIsReadAmongManyOverlappingTiles` is expected to fail.
+- **Fix.** Every tile beyond those limits is [screened](../reading-index.md) against an index of all its readings on a compute node, from feature level 7.
+- **Cost.** Disk space and page cache on that node; the ingest of overlapping files is faster.
+- **Tests.** `ScreenedSearchTest` and `TileScreeningTest`. On real processes, the case above gave 6 conflicts of 10 before and 10 now, and `dataset check` listed 5 and 10.

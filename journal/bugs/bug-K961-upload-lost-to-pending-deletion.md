@@ -9,4 +9,4 @@ acknowledgement, or `--skip-unchanged` skips it. The deletion then ends the tile
 
 **Fix.** While a dataset has a pending deletion, the repetition of a live tile is `unavailable`, and the lookup of fingerprints returns no tile.
 
-**Test.** `BulkDeletionTest.tileThatAPendingDeletionWillEndDoesNotAcknowledgeAnUpload`. The lookup of fingerprints has no test, and the case was not run on real processes.
+**Test.** `BulkDeletionTest.tileThatAPendingDeletionWillEndDoesNotAcknowledgeAnUpload`. `HttpApiTest.lookupOfFingerprintsOmitsATileThatAPendingDeletionWillEnd` covers the lookup. The case was not run on real processes.

@@ -8,5 +8,5 @@
 - **Fix.** If a tile's chunk bounds are all float32 values, the tolerance is at least their half ulp, which is half of the least distance between such pixels. If each chunk has one time, the spacing is at most
   that of the box's area per reading of a step.
 - **Rejected.** Half an ulp for every tile: at 140°E that is 0.7 m, and pairs float64 pixels of 0.5 m. The area for every tile: that of a row of stations is 0, so their tolerance would fall with each step.
-- **Limits.** See [K974](bug-K974-narrow-series-refused.md). A long series of a few small pixels still has a low tolerance for positions that were rounded in another way than to float32.
+- **Limits.** Two remained, and are fixed: [K974](bug-K974-narrow-series-refused.md) and [K1103](bug-K1103-rounded-copy-of-small-cube.md).
 - **Tests.** `PartnerToleranceTest`, and in `test_duplicates.py` `test_float32_copy_of_a_small_cube_is_a_conflict` and `test_narrow_tile_beside_a_fine_raster_reports_no_overlap`.

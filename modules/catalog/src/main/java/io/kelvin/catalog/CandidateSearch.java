@@ -13,10 +13,15 @@ import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 
-/** Finds the live tiles of a dataset that may be duplicates of a tile, in order of version. */
+/**
+ * Finds the live tiles of a dataset that may be duplicates of a tile, in order of version. The
+ * limits bound the tiles that are compared without a screening; {@link ScreenedSearch} adds the
+ * rest.
+ */
 record CandidateSearch(TileTable tiles, Dataset dataset, DuplicateJudge judge) {
   /**
    * Once this many tiles that merely overlap are read, those that {@link #isExcludable} are not.
@@ -66,7 +71,7 @@ record CandidateSearch(TileTable tiles, Dataset dataset, DuplicateJudge judge) {
             .findTiles(
                 isIncluded -> findIndexed(upload, commit, isEligible.and(isIncluded)),
                 MAX_OVERLAPPING_COUNT);
-    return selectCandidates(upload, found, findOverlapping(upload, lastVersion + 1, filter));
+    return selectAndScreen(upload, found, lastVersion + 1, filter);
   }
 
   /** Returns only tiles with a lower version than {@code tile}. */
@@ -75,7 +80,17 @@ record CandidateSearch(TileTable tiles, Dataset dataset, DuplicateJudge judge) {
     LevelFilter filter = createFilter(tile);
     List<Tile> found = findByPositions(tile, filter::includesHandle);
     found.removeIf(other -> other.getVersion() >= version);
-    return selectCandidates(tile, found, findOverlapping(tile, version, filter));
+    return selectAndScreen(tile, found, version, filter);
+  }
+
+  private List<TileProfile> selectAndScreen(
+      TileProfile tile, List<Tile> indexedTiles, long endVersion, LevelFilter filter) {
+    List<Tile> intersectingTiles = new ArrayList<>();
+    List<RankedTile> overlappingTiles =
+        findOverlapping(tile, endVersion, filter, intersectingTiles::add);
+    return new ScreenedSearch(tiles, judge, tile)
+        .completeSelection(
+            selectCandidates(tile, indexedTiles, overlappingTiles), intersectingTiles);
   }
 
   /** Returns the tiles up to {@code lastVersion} that may have the positions of {@code tile}. */
@@ -90,7 +105,7 @@ record CandidateSearch(TileTable tiles, Dataset dataset, DuplicateJudge judge) {
    * {@code upload}. It counts only excludable tiles up to {@code lastVersion}, and decodes none.
    */
   double findMinSimilarity(TileProfile upload, long lastVersion) {
-    return findOverlapping(upload, lastVersion + 1, createFilter(upload)).stream()
+    return findOverlapping(upload, lastVersion + 1, createFilter(upload), _ -> {}).stream()
         .filter(RankedTile::isExcludable)
         .skip(MAX_OVERLAPPING_COUNT - 1)
         .mapToDouble(RankedTile::similarity)
@@ -121,8 +136,9 @@ record CandidateSearch(TileTable tiles, Dataset dataset, DuplicateJudge judge) {
     return found;
   }
 
-  /** Returns the tiles below {@code endVersion}, the most similar first. */
-  private List<RankedTile> findOverlapping(TileProfile tile, long endVersion, LevelFilter filter) {
+  /** Visits all tiles below {@code endVersion}, and returns the most similar, in that order. */
+  private List<RankedTile> findOverlapping(
+      TileProfile tile, long endVersion, LevelFilter filter, Consumer<Tile> visitor) {
     Bounds bounds = tile.getSearchBounds();
     Queue<RankedTile> excludableTiles = new PriorityQueue<>(SIMILARITY_ORDER);
     Queue<RankedTile> otherTiles = new PriorityQueue<>(LIKELIHOOD_ORDER);
@@ -143,6 +159,7 @@ record CandidateSearch(TileTable tiles, Dataset dataset, DuplicateJudge judge) {
                               .getSketches()
                               .compareTiles(tile.getBlobId(), owner.block().getBlobId(row)),
                           new Tile(owner, row));
+                  visitor.accept(ranked.tile());
                   Queue<RankedTile> queue = ranked.isExcludable() ? excludableTiles : otherTiles;
                   queue.add(ranked);
                   if (queue.size() > MAX_DECODED_COUNT) {

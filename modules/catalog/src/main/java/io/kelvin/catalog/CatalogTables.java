@@ -34,7 +34,7 @@ final class CatalogTables {
       new AdoptionCommands(tiles, history, nodes, blobIds, swapCommands);
   final UploadChecks uploadChecks = new UploadChecks(tiles, history);
   final ReleasedCommands releasedCommands = new ReleasedCommands(tiles, tileCommands, uploadChecks);
-  final CommitPolicy commitPolicy = new CommitPolicy(tiles, uploadChecks);
+  final CommitPolicy commitPolicy = new CommitPolicy(tiles, uploadChecks, nodes);
   final TileSelector tileSelector = new TileSelector(tiles, history, queries);
   Retention retention = Retention.getDefaultInstance();
 

@@ -3,6 +3,7 @@ package io.kelvin.catalog;
 import io.kelvin.catalog.DuplicateJudge.Duplicate;
 import io.kelvin.core.Bounds;
 import io.kelvin.core.DryRun;
+import io.kelvin.protocol.FeatureLevels;
 import io.kelvin.protocol.proto.AddTile;
 import io.kelvin.protocol.proto.CommitTile;
 import io.kelvin.protocol.proto.CompareTilesRequest;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * The leader's rules for duplicates, sources and units. They read the catalog and change nothing.
@@ -49,8 +51,10 @@ public final class CommitPolicy {
 
   private final TileTable tiles;
   private final UploadChecks checks;
+  private final NodeRegistry nodes;
 
-  CommitPolicy(TileTable tiles, UploadChecks checks) {
+  CommitPolicy(TileTable tiles, UploadChecks checks, NodeRegistry nodes) {
+    this.nodes = nodes;
     this.tiles = tiles;
     this.checks = checks;
   }
@@ -97,7 +101,18 @@ public final class CommitPolicy {
       Set<String> auxiliaryNames = Set.copyOf(commit.getMetadata().getAuxiliaryNamesList());
       DuplicateJudge judge =
           new DuplicateJudge(
-              dataset.summary(), tiles.getSketches(), upload, auxiliaryNames, comparisons);
+              dataset.summary(),
+              tiles.getSketches(),
+              createScreen(upload, comparisons),
+              upload,
+              auxiliaryNames,
+              comparisons);
+      // This search decides whether there is a screening, which the predecessors then join.
+      List<TileProfile> candidates =
+          mayConflict
+              ? new CandidateSearch(tiles, dataset, judge)
+                  .findForUpload(upload, commit, pending.getLastVersion())
+              : List.of();
       PredecessorCheck predecessors = new PredecessorCheck(tiles, dataset, judge, upload, pending);
       rules =
           mayConflict
@@ -108,7 +123,8 @@ public final class CommitPolicy {
                   upload,
                   judge,
                   pending.getLastVersion(),
-                  predecessors.getCommittedTiles())
+                  Stream.concat(candidates.stream(), predecessors.getCommittedTiles().stream())
+                      .toList())
               : null;
       if (!judge.getMissingComparisons().isEmpty()) {
         return new MissingComparisons(judge.getMissingComparisons());
@@ -138,6 +154,11 @@ public final class CommitPolicy {
     }
     rules.checkRepeatedReadings();
     return acceptTile(outcome.build(), rules.getOverlaps());
+  }
+
+  private CandidateScreen createScreen(TileProfile tile, List<TileComparison> comparisons) {
+    return new CandidateScreen(
+        tile, nodes.getFeatureLevel() >= FeatureLevels.CANDIDATE_SCREENING, comparisons);
   }
 
   private static NewTile acceptTile(AddTile command, List<TileOverlap> overlaps) {
@@ -177,7 +198,13 @@ public final class CommitPolicy {
     }
     TileProfile profile = TileProfile.ofTile(tiles, tile);
     DuplicateJudge judge =
-        new DuplicateJudge(tile.getSummary(), tiles.getSketches(), null, Set.of(), comparisons);
+        new DuplicateJudge(
+            tile.getSummary(),
+            tiles.getSketches(),
+            createScreen(profile, comparisons),
+            null,
+            Set.of(),
+            comparisons);
     DuplicateReport neighbourReport = null;
     for (TileProfile other :
         new CandidateSearch(tiles, tile.owner().dataset(), judge).findEarlier(profile)) {

@@ -6,6 +6,7 @@ import io.kelvin.core.PositionSample;
 import io.kelvin.core.ReadingSketch;
 import io.kelvin.protocol.proto.CompareTilesRequest;
 import io.kelvin.protocol.proto.CompareTilesRequest.Scope;
+import io.kelvin.protocol.proto.CompareTilesRequest.Screening.Criterion;
 import io.kelvin.protocol.proto.TileComparison;
 import io.kelvin.protocol.proto.TileComparison.SharedReadings;
 import io.kelvin.protocol.proto.VariableInfo;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +30,7 @@ final class DuplicateJudge {
    * Two duplicates.
    *
    * @param isCovered whether the first tile has a valid partner for over half of the valid readings
-   *     of {@code tile}, the second
+   *     of {@code tile}, the second, or has them in its footprint if the match needs no partners
    */
   record Duplicate(TileProfile tile, DuplicateMatch match, boolean isCovered) {}
 
@@ -43,17 +45,20 @@ final class DuplicateJudge {
   private final SketchCache sketches;
   private final Set<String> auxiliaryNames;
   private final LevelComparator levels;
+  private final CandidateScreen screen;
   private final Map<ComparisonKey, TileComparison> comparisons = new HashMap<>();
   private final Map<ComparisonKey, CompareTilesRequest> missingComparisons = new LinkedHashMap<>();
 
   DuplicateJudge(
       DatasetSummary dataset,
       SketchCache sketches,
+      CandidateScreen screen,
       @Nullable TileProfile upload,
       Set<String> auxiliaryNames,
       List<TileComparison> results) {
     this.dataset = dataset;
     this.sketches = sketches;
+    this.screen = screen;
     sketches.addSketches(results);
     this.auxiliaryNames = auxiliaryNames;
     levels = new LevelComparator(upload, results);
@@ -72,7 +77,40 @@ final class DuplicateJudge {
   }
 
   List<CompareTilesRequest> getMissingComparisons() {
-    return List.copyOf(missingComparisons.values());
+    return Stream.concat(screen.listRequests().stream(), missingComparisons.values().stream())
+        .toList();
+  }
+
+  CandidateScreen getScreen() {
+    return screen;
+  }
+
+  /** Returns the test that {@code second} passes if it repeats readings of {@code first}. */
+  CandidateScreen.Test chooseTest(TileProfile first, TileProfile second) {
+    boolean areRuns = areParallelRuns(first, second);
+    return areRuns || first.isOtherForecast(second)
+        ? new CandidateScreen.Test(
+            areRuns ? Criterion.COPIED_RUN : Criterion.COPIED_FORECAST,
+            listCommonMeasurements(first, second))
+        : CandidateScreen.Test.ANY_PARTNER;
+  }
+
+  /**
+   * Returns whether a comparison shows nothing, not even an overlap to report, unless {@code
+   * second} passes {@link #chooseTest}.
+   */
+  boolean isScreenable(TileProfile first, TileProfile second) {
+    if (areSelectable(first, second)) {
+      return !first.isOtherForecast(second);
+    }
+    return !first.mayCoincide(second)
+        || (!needsFootprints(first, second) && !first.mayHaveEqualPositions(second));
+  }
+
+  boolean mayBeSameGranule(TileProfile first, TileProfile second) {
+    return compareIdentities(first, second).equals(Optional.of(DuplicateMatch.SAME_GRANULE))
+        && first.overlaps(second)
+        && !areSelectable(first, second);
   }
 
   /** Returns false if the tiles are distinct whatever their readings are. */
@@ -120,7 +158,8 @@ final class DuplicateJudge {
         .flatMap(
             result ->
                 findMatch(first, second, result)
-                    .map(match -> new Duplicate(second, match, isCovered(result.getSecond())))
+                    .map(
+                        match -> new Duplicate(second, match, isCovered(match, result.getSecond())))
                     .or(
                         () ->
                             hasValidPartner(result) || result.getMayShareReadings()
@@ -210,8 +249,13 @@ final class DuplicateJudge {
         || compareIdentities(first, second).isPresent();
   }
 
-  private static boolean isCovered(TileComparison.Side side) {
-    return !side.hasValidPartnerShare() || side.getValidPartnerShare() > MAJORITY_SHARE;
+  private static boolean isCovered(DuplicateMatch match, TileComparison.Side side) {
+    float share =
+        switch (match) {
+          case NEAR_POSITIONS, SAME_GRANULE, SAME_INSTRUMENT -> side.getFootprintShare();
+          default -> side.getValidPartnerShare();
+        };
+    return !side.hasValidPartnerShare() || share > MAJORITY_SHARE;
   }
 
   /** Each part of the granule key counts only if both tiles state it. */

@@ -49,7 +49,7 @@ final class DuplicateRules {
       TileProfile upload,
       DuplicateJudge judge,
       long lastVersion,
-      List<TileProfile> committedPredecessors) {
+      List<TileProfile> candidates) {
     this.commit = commit;
     this.upload = upload;
     this.judge = judge;
@@ -65,9 +65,6 @@ final class DuplicateRules {
       groupId = groups.getGroupId(commit.getTileId());
       search.findEqual(replaced, lastVersion).forEach(tile -> joinGroup(replaced, tile));
     }
-    List<TileProfile> candidates =
-        new ArrayList<>(search.findForUpload(upload, commit, lastVersion));
-    candidates.addAll(committedPredecessors);
     for (TileProfile tile : candidates) {
       if (replaced == null || !isInGroup(tile) || !keepsDistinctions(replaced, tile)) {
         judge
@@ -268,12 +265,18 @@ final class DuplicateRules {
           case REPEATED_STEPS, REPEATED_READINGS -> describeRemoval(tile);
           default -> EXPLICIT_REPLACEMENT;
         };
-    boolean isCovered =
+    boolean hasExtent =
         switch (duplicate.match()) {
           case UNREADABLE, REPEATED_READINGS -> false;
           case NEAR_POSITIONS, SAME_GRANULE, SAME_INSTRUMENT -> true;
           default -> upload.bounds().contains(tile.bounds());
         };
+    // A client replaces a covered tile of a member's name, so the conditions of findRemedy apply.
+    boolean isCovered =
+        hasExtent
+            && duplicate.isCovered()
+            && upload.variableNames().containsAll(tile.variableNames())
+            && compareLevels(tile).relation() == Relation.EQUAL;
     return new InexactDuplicate(tile.getTileId(), isCovered)
         .createConflict(
             tile.record().getVersion(),

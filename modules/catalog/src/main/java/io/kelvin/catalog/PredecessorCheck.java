@@ -25,6 +25,7 @@ final class PredecessorCheck {
       DuplicateJudge judge,
       TileProfile upload,
       PendingUpload pending) {
+    CandidateScreen screen = judge.getScreen();
     int parallelRunCount = 0;
     Set<Long> excludedBlobIds =
         findExcludedBlobIds(new CandidateSearch(tiles, dataset, judge), upload, pending);
@@ -32,11 +33,22 @@ final class PredecessorCheck {
       TileProfile profile = Objects.requireNonNull(predecessor.getProfile());
       Tile tile = tiles.findByBlobId(profile.getBlobId());
       boolean isGone = tile == null ? predecessor.hasEnded() : !tile.isLive();
-      if (isGone
-          || excludedBlobIds.contains(profile.getBlobId())
-          || !judge.mayBeDuplicates(upload, profile)
-          || (judge.areParallelRuns(upload, profile)
-              && ++parallelRunCount > CandidateSearch.MAX_OVERLAPPING_COUNT)) {
+      boolean wasSearched = tile != null && tile.getVersion() <= pending.getLastVersion();
+      if (isGone || wasSearched || !judge.mayBeDuplicates(upload, profile)) {
+        continue;
+      }
+      boolean exceedsLimit =
+          excludedBlobIds.contains(profile.getBlobId())
+              || (judge.areParallelRuns(upload, profile)
+                  && ++parallelRunCount > screen.getMaxUnscreenedRunCount());
+      boolean isScreened =
+          exceedsLimit
+              ? !judge.mayBeSameGranule(upload, profile)
+              : screen.isActive() && judge.isScreenable(upload, profile);
+      if (isScreened
+          && (tile == null || !tiles.isLost(tile))
+          && !(screen.isEnabled()
+              && screen.screenTile(judge.chooseTest(upload, profile), profile))) {
         continue;
       }
       if (tile == null) {
@@ -46,7 +58,7 @@ final class PredecessorCheck {
         if (isRelated && awaitedUpload == null) {
           awaitedUpload = predecessor;
         }
-      } else if (tile.getVersion() > pending.getLastVersion()) {
+      } else {
         committedTiles.add(TileProfile.ofTile(tiles, tile));
       }
     }

@@ -9,6 +9,12 @@ import java.time.Instant;
  * times, whose values can be equal by chance. The order of the tiles does not matter.
  */
 final class RepeatedReadings {
+  /** Fewer can be corrections, however uniform the other values are. */
+  private static final int MIN_INDEPENDENT_DIFFERENT_COUNT = 16;
+
+  /** Of the differences that chance predicts, independent tiles have all and a repetition few. */
+  private static final double MIN_INDEPENDENT_DIFFERENT_RATIO = 0.75;
+
   private RepeatedReadings() {}
 
   static boolean areRepeated(TileProfile first, TileProfile second, SharedReadings shared) {
@@ -21,7 +27,10 @@ final class RepeatedReadings {
     }
     long differentCount = shared.getReadingCount() - shared.getEqualCount();
     if (shared.getInteriorEqualCount() > differentCount) {
-      return true;
+      return differentCount < MIN_INDEPENDENT_DIFFERENT_COUNT
+          || differentCount
+              < MIN_INDEPENDENT_DIFFERENT_RATIO
+                  * (shared.getReadingCount() - shared.getChanceEqualCount());
     }
     if (differentCount > 0) {
       return false;

@@ -8,7 +8,6 @@ import io.kelvin.core.Bounds;
 import io.kelvin.core.CoordinateHashes;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.ReadingSketch;
-import io.kelvin.fakes.KnownBugs;
 import io.kelvin.protocol.proto.AddTile;
 import io.kelvin.protocol.proto.Command;
 import io.kelvin.protocol.proto.CommitTile;
@@ -24,7 +23,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Which tiles are read where many overlap. Tiles of one track have the same readings. */
+/**
+ * Which tiles are read where many overlap, below the feature level of screenings. Tiles of one
+ * track have the same readings.
+ */
 class CandidateSearchTest {
   private static final Bounds REGION = new Bounds(0, 0, 10, 10, 0, 1000);
   private static final Bounds SUBREGION = new Bounds(1, 1, 2, 2, 0, 1000);
@@ -72,23 +74,7 @@ class CandidateSearchTest {
   }
 
   @Test
-  void tileWithOneCommonReadingIsReadAmongManyOverlappingTiles() {
-    long blobId = addTile(cacheSketch(createCommit(0, SUBREGION)));
-    addTracks(40, true);
-    CommitTile upload = createCommit(-1, REGION).build();
-    // The last of these readings is the first of track 0.
-    ReadingSketch.Builder sketch = new ReadingSketch.Builder();
-    IntStream.rangeClosed(-999, 0).forEach(millis -> sketch.addReading(1, 1, millis));
-    policy.cacheSketch(upload.getBlobId(), sketch.listKeys());
-    decideCommit(upload, List.of());
-    KnownBugs.expectFailure(
-        "K920",
-        results.stream().noneMatch(result -> result.getSecond().getBlobId() == blobId),
-        "a tile that has one of an upload's readings is not read beside 40 more similar tiles");
-  }
-
-  @Test
-  void oldestOfManyRunsWithEqualPositionsIsRead() {
+  void newestRunsWithEqualPositionsAreRead() {
     List<Long> blobIds =
         IntStream.rangeClosed(1, 40)
             .mapToObj(run -> addTile(addGranuleIndex(createRun(run), run)))
@@ -97,10 +83,6 @@ class CandidateSearchTest {
     List<Long> readBlobIds =
         results.stream().map(result -> result.getSecond().getBlobId()).toList();
     assertTrue(readBlobIds.containsAll(blobIds.subList(8, 40)), "readBlobIds is " + readBlobIds);
-    KnownBugs.expectFailure(
-        "K973",
-        !readBlobIds.contains(blobIds.getFirst()),
-        "the oldest of 40 runs is not read, so its copy with another coordinate is accepted");
   }
 
   @Test

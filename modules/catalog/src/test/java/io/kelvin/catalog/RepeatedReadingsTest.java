@@ -12,7 +12,6 @@ import io.kelvin.core.Bounds;
 import io.kelvin.core.GranuleKey;
 import io.kelvin.core.InexactDuplicate;
 import io.kelvin.core.KelvinException;
-import io.kelvin.fakes.KnownBugs;
 import io.kelvin.protocol.proto.AddTile;
 import io.kelvin.protocol.proto.Command;
 import io.kelvin.protocol.proto.CommitTile;
@@ -97,23 +96,30 @@ class RepeatedReadingsTest {
   }
 
   /** Of independent classes with shares of 10%, 75% and 15%, 59.5% are equal, 56% in the middle. */
-  @Test
-  void independentClassesWithAnInteriorModeAreNoConflict() {
+  @ParameterizedTest
+  @CsvSource({
+    // equalCount, interiorEqualCount, chanceEqualCount, isConflict
+    "298, 281, 297.5, false",
+    "450, 350, 297.5, true",
+    "298, 281,     0, true",
+    "495, 495,   495, true",
+  })
+  void independentClassesWithAnInteriorModeAreNoConflict(
+      long equalCount, long interiorEqualCount, double chanceEqualCount, boolean isConflict) {
     TileRecord first = addTile(createCommit("first", 1, FIRST_DAY));
     CommitTile.Builder second = createCommit("second", 2, BOUNDS_BY_OVERLAP.get("margin"));
     setShared(
         second.getBlobId(),
         first,
-        createShared(500, 298).toBuilder().setInteriorEqualCount(281).build());
-    boolean isRefused = false;
-    try {
-      decideCommit(second);
-    } catch (KelvinException conflict) {
-      assertTrue(conflict.getMessage().contains("remove the 500 readings"), conflict.getMessage());
-      isRefused = true;
+        createShared(500, equalCount).toBuilder()
+            .setInteriorEqualCount(interiorEqualCount)
+            .setChanceEqualCount(chanceEqualCount)
+            .build());
+    if (isConflict) {
+      assertConflict(second, "first", "remove the 500 readings");
+    } else {
+      assertEquals(1, decideCommit(second).overlaps().size());
     }
-    KnownBugs.expectFailure(
-        "K972", isRefused, "classes that are equal by chance count as repeated readings");
   }
 
   @Test

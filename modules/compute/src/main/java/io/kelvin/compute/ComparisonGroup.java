@@ -22,13 +22,13 @@ final class ComparisonGroup {
   /** Two footprints, and the keys of four bin grids. */
   private static final long FOOTPRINT_BYTES = 6 << 20;
 
-  private static final int MAX_REQUEST_COUNT = 64;
+  static final int MAX_REQUEST_COUNT = 64;
 
   /**
    * Limits the other tiles' indexes, and thereby roughly the work, so that large tiles are compared
    * in parallel groups.
    */
-  private static final long MAX_INDEX_HEAP_BYTES = 512 << 10;
+  static final long MAX_INDEX_HEAP_BYTES = 512 << 10;
 
   private record Pair(CompareTilesRequest request, StoredTileReader second, int resultIndex) {}
 
@@ -43,6 +43,7 @@ final class ComparisonGroup {
     this.prefetchBytes = prefetchBytes;
   }
 
+  /** Omits the screenings among {@code requests}. */
   static List<ComparisonGroup> createGroups(
       List<CompareTilesRequest> requests,
       Function<CompareTilesRequest.Tile, StoredTileReader> readerFactory,
@@ -51,6 +52,9 @@ final class ComparisonGroup {
     Map<Long, ComparisonGroup> openGroups = new LinkedHashMap<>();
     for (int index = 0; index < requests.size(); index++) {
       CompareTilesRequest request = requests.get(index);
+      if (request.hasScreening()) {
+        continue;
+      }
       StoredTileReader second = readerFactory.apply(request.getSecond());
       // The other fields of the first tile can depend on the pair.
       ComparisonGroup group = openGroups.get(request.getFirst().getBlobId());
@@ -96,7 +100,13 @@ final class ComparisonGroup {
               return AsyncLoop.runInOrder(
                   pairs,
                   pair ->
-                      comparePair(pair, passed.contains(pair.second()), buffer)
+                      measurePixels(
+                              passed.contains(pair.second())
+                                  ? List.of(first, pair.second())
+                                  : List.of(),
+                              buffer)
+                          .thenCompose(
+                              _ -> comparePair(pair, passed.contains(pair.second()), buffer))
                           .thenCompose(result -> addSketches(pair, result, buffer))
                           .thenAccept(result -> results[pair.resultIndex()] = result));
             })
@@ -105,6 +115,12 @@ final class ComparisonGroup {
               first.dropOutline();
               pairs.clear();
             });
+  }
+
+  private CompletableFuture<Void> measurePixels(
+      List<StoredTileReader> readers, DecodedChunk buffer) {
+    return AsyncLoop.runInOrder(
+        readers, reader -> PixelSpacing.measureIfNeeded(reader, buffer, prefetchBytes));
   }
 
   private CompletableFuture<TileComparison> addSketches(

@@ -8,7 +8,7 @@ package io.kelvin.compute;
 final class CoordinateFilter {
   static final int ALL_COORDINATE_COUNT = 3;
 
-  private static final double MARGIN_DEGREES =
+  static final double MARGIN_DEGREES =
       TileOutline.TOLERANCE_DEGREES + PartnerSearch.ROUNDING_DEGREES;
 
   /** A cell is wider than twice the tolerance, so a reading has partners in at most four. */

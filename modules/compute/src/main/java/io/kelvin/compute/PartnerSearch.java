@@ -60,28 +60,31 @@ final class PartnerSearch {
     }
   }
 
-  /** Marks the readings whose partner {@code probe} is. */
-  void matchPartners(Reading probe) {
+  /** Marks the readings whose partner {@code probe} is, and returns how many had no mark. */
+  int matchPartners(Reading probe) {
+    int matchCount = 0;
     double marginDegrees = toleranceDegrees + ROUNDING_DEGREES;
     long northRow = CoordinateFilter.getRow(probe.lat() + marginDegrees);
     long westColumn = CoordinateFilter.getColumn(probe.lon() - marginDegrees);
     long eastColumn = CoordinateFilter.getColumn(probe.lon() + marginDegrees);
     for (long row = CoordinateFilter.getRow(probe.lat() - marginDegrees); row <= northRow; row++) {
-      searchBucket(findBucket(row, westColumn, probe), probe);
+      matchCount += searchBucket(findBucket(row, westColumn, probe), probe);
       if (eastColumn != westColumn) {
-        searchBucket(findBucket(row, eastColumn, probe), probe);
+        matchCount += searchBucket(findBucket(row, eastColumn, probe), probe);
       }
     }
+    return matchCount;
   }
 
-  private void searchBucket(int bucket, Reading probe) {
+  private int searchBucket(int bucket, Reading probe) {
     int start = bucketStarts[bucket];
     int end = bucketStarts[bucket + 1];
     double lon = normalizeLongitude(probe.lon());
-    searchTree(start, end, true, probe, lon);
+    int matchCount = searchTree(start, end, true, probe, lon);
     if (Math.abs(lon) + toleranceDegrees + ROUNDING_DEGREES >= 180) {
-      searchTree(start, end, true, probe, lon - Math.copySign(360, lon));
+      matchCount += searchTree(start, end, true, probe, lon - Math.copySign(360, lon));
     }
+    return matchCount;
   }
 
   int countMatchedReadings() {

@@ -2,6 +2,7 @@ package io.kelvin.compute;
 
 import io.kelvin.core.PositionSample;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
@@ -26,13 +27,17 @@ final class ReadingSample {
 
   /** The sampled readings, indexed for probes. Most probes end at the filter. */
   private record Index(
-      CoordinateFilter filter, PartnerSearch partners, PartnerSearch equalPartners) {}
+      CoordinateFilter filter,
+      PartnerSearch partners,
+      PartnerSearch equalPartners,
+      long[] partnerValueHashes) {}
 
   private final double toleranceDegrees;
   private final int capacity;
   private final SplittableRandom random = new SplittableRandom(1);
   private final List<Reading> readings = new ArrayList<>();
   private long addedCount;
+  private int partnerCount;
   private @Nullable Index index;
 
   ReadingSample(double toleranceDegrees) {
@@ -66,7 +71,8 @@ final class ReadingSample {
           new Index(
               filter,
               new PartnerSearch(readings, toleranceDegrees, false),
-              new PartnerSearch(readings, toleranceDegrees, true));
+              new PartnerSearch(readings, toleranceDegrees, true),
+              new long[readings.size()]);
     }
   }
 
@@ -74,7 +80,9 @@ final class ReadingSample {
   void probeReading(double lat, double lon, double timeMillis, long valueHash) {
     if (index != null && index.filter().mayContain(lat, lon, timeMillis)) {
       Reading probe = new Reading(lat, lon, timeMillis, valueHash);
-      index.partners().matchPartners(probe);
+      for (int count = index.partners().matchPartners(probe); count > 0; count--) {
+        index.partnerValueHashes()[partnerCount++] = valueHash;
+      }
       index.equalPartners().matchPartners(probe);
     }
   }
@@ -104,6 +112,34 @@ final class ReadingSample {
   /** Returns the sampled readings that have a partner with their values. */
   Stream<Reading> streamEqualReadings() {
     return index == null ? Stream.empty() : index.equalPartners().streamMatchedReadings();
+  }
+
+  /**
+   * Returns how many sampled readings would be expected to equal their partners if each had the
+   * partner of another. {@code equalCount} equal their own.
+   */
+  double computeChanceEqualCount(int equalCount) {
+    if (index == null || partnerCount < 2) {
+      return 0;
+    }
+    long[] hashes =
+        index.partners().streamMatchedReadings().mapToLong(Reading::valueHash).toArray();
+    long[] partnerHashes = index.partnerValueHashes();
+    Arrays.sort(hashes);
+    Arrays.sort(partnerHashes, 0, partnerCount);
+    long pairCount = 0;
+    int start = 0;
+    int end = 0;
+    for (long hash : hashes) {
+      while (start < partnerCount && partnerHashes[start] < hash) {
+        start++;
+      }
+      while (end < partnerCount && partnerHashes[end] <= hash) {
+        end++;
+      }
+      pairCount += end - start;
+    }
+    return Math.max(0, pairCount - equalCount) / (partnerCount - 1.0);
   }
 
   float getPartnerShare() {

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * instead.
  */
 final class SharedReadingCounter {
-  /** Each takes about 80 bytes. */
+  /** Each takes about 95 bytes. */
   private static final int MAX_BLOCK_READING_COUNT = 1 << 15;
 
   /** Bounds the columns that an estimate reads. */
@@ -43,6 +43,7 @@ final class SharedReadingCounter {
   private long partnerCount;
   private long equalCount;
   private long interiorEqualCount;
+  private double chanceEqualCount;
 
   /** The first reading of the first tile within the bounds of the second. */
   private @Nullable Reading anchor;
@@ -157,6 +158,9 @@ final class SharedReadingCounter {
     partnerCount += sample.estimatePartnerCount();
     equalCount += sample.extrapolateCount(equalReadings.size());
     interiorEqualCount += sample.extrapolateCount(interiorCount);
+    if (!request.getAllowsEstimate()) {
+      chanceEqualCount += sample.computeChanceEqualCount(equalReadings.size());
+    }
   }
 
   /** The second tile can repeat the anchor in a chunk that intersects no chunk of the first. */
@@ -227,6 +231,7 @@ final class SharedReadingCounter {
         .setReadingCount(partnerCount)
         .setEqualCount(equalCount)
         .setInteriorEqualCount(interiorEqualCount)
+        .setChanceEqualCount(chanceEqualCount)
         .setHasVaryingVariable(
             variableNames.stream()
                 .anyMatch(name -> first.getRange(name) > 0 || second.getRange(name) > 0))

@@ -88,6 +88,10 @@ final class StoredTileReader {
     return Objects.requireNonNull(outline, "readOutline has not completed");
   }
 
+  void setMeasuredPixel(double degrees) {
+    outline = getOutline().withMeasuredPixel(degrees);
+  }
+
   void dropOutline() {
     outline = null;
     member = null;
@@ -113,7 +117,7 @@ final class StoredTileReader {
             + TileIndex.estimateHeapBytes(segmentIndexLength);
   }
 
-  /** Must be called once, before {@link #getOutline} and {@link #readColumns}. */
+  /** Must be called before {@link #getOutline} and {@link #readColumns}. */
   CompletableFuture<Void> readOutline() {
     return readIndex().thenAccept(index -> outline = TileOutline.of(index));
   }

@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
  * What the index of a tile shows.
  *
  * @param missingCounts by column, the readings without a value
+ * @param measuredPixelDegrees the result of {@link PixelSpacing}, or {@link #UNMEASURED}
  */
 record TileOutline(
     TileIndex index,
@@ -25,12 +26,15 @@ record TileOutline(
     List<Bounds> chunkBounds,
     Map<String, VariableStats> variables,
     int readingCount,
-    List<Integer> missingCounts) {
+    List<Integer> missingCounts,
+    double measuredPixelDegrees) {
   /** Exceeds the spacing of float32 values at 360. */
   static final double TOLERANCE_DEGREES = 5e-5;
 
   /** In an image of a few metres, the next pixel must not count as a valid partner. */
-  private static final double MAX_TOLERANCE_PER_SPACING = 0.25;
+  static final double MAX_TOLERANCE_PER_SPACING = 0.25;
+
+  static final double UNMEASURED = -1;
 
   static TileOutline of(TileIndex index) {
     TileSummary summary = index.getSummary();
@@ -54,7 +58,17 @@ record TileOutline(
                     IntStream.range(0, chunkCount)
                         .map(chunk -> index.getMissingCount(chunk, column))
                         .sum())
-            .toList());
+            .toList(),
+        UNMEASURED);
+  }
+
+  TileOutline withMeasuredPixel(double degrees) {
+    return new TileOutline(
+        index, bounds, chunkBounds, variables, readingCount, missingCounts, degrees);
+  }
+
+  boolean hasChunkWithSeveralTimes() {
+    return chunkBounds.stream().anyMatch(box -> box.minTimeMillis() != box.maxTimeMillis());
   }
 
   /** Returns whether a reading within {@code first} can have a partner within {@code second}. */
@@ -201,8 +215,8 @@ record TileOutline(
    * readings per time step, which the index shows only if each chunk has a single time.
    */
   private double estimatePixelDegrees() {
-    if (chunkBounds.stream().anyMatch(box -> box.minTimeMillis() != box.maxTimeMillis())) {
-      return estimateSpacingDegrees();
+    if (hasChunkWithSeveralTimes()) {
+      return measuredPixelDegrees > 0 ? measuredPixelDegrees : estimateSpacingDegrees();
     }
     long stepCount = chunkBounds.stream().mapToLong(Bounds::minTimeMillis).distinct().count();
     double pixelCount = (double) readingCount / stepCount;

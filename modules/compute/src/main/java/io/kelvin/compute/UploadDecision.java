@@ -6,6 +6,7 @@ import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.LeaderMethods;
 import io.kelvin.protocol.UploadReplies;
 import io.kelvin.protocol.proto.CommitUploadRequest;
+import io.kelvin.protocol.proto.CompareTilesRequest;
 import io.kelvin.protocol.proto.RenewUploadRequest;
 import io.kelvin.protocol.proto.TileAcknowledgement;
 import io.kelvin.protocol.proto.TileComparison;
@@ -74,9 +75,16 @@ final class UploadDecision {
     } else {
       waitReason =
           "it is being compared with %d overlapping tile(s), to exclude duplicates"
-              .formatted(reply.getRequiredComparisonsCount());
+              .formatted(countComparedTiles(reply));
       compareTiles(reply);
     }
+  }
+
+  private static int countComparedTiles(TileAcknowledgement reply) {
+    return reply.getRequiredComparisonsList().stream()
+        .map(CompareTilesRequest::getScreening)
+        .mapToInt(it -> Math.max(1, it.getBlobIdsCount() + it.getLocatedTilesCount()))
+        .sum();
   }
 
   private void compareTiles(TileAcknowledgement reply) {

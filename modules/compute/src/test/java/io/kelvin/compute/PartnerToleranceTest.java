@@ -5,7 +5,6 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.kelvin.compute.LatticeTile.Reading;
-import io.kelvin.fakes.KnownBugs;
 import io.kelvin.format.Shape;
 import io.kelvin.format.TileIndex;
 import io.kelvin.protocol.proto.CompareTilesRequest;
@@ -36,15 +35,6 @@ class PartnerToleranceTest {
         createOutline(
             createRaster(new Shape(stepCount, rowCount, columnCount), west, spacingDegrees));
     assertEquals(0.25, strip.computeValidToleranceDegrees(strip) / spacingDegrees, 0.05);
-  }
-
-  @Test
-  void toleranceOfANarrowTimeSeriesExcludesTheNextPixel() {
-    TileOutline strip = createOutline(createRaster(new Shape(3, 1000, 4), 8, 3e-5));
-    KnownBugs.expectFailure(
-        "K974",
-        strip.computeValidToleranceDegrees(strip) >= 3e-5,
-        "the next pixel is a partner if the chunks of an elongated tile have several time steps");
   }
 
   @ParameterizedTest
@@ -109,11 +99,11 @@ class PartnerToleranceTest {
                 reading.wind()));
   }
 
-  private static LatticeTile mapReadings(LatticeTile tile, UnaryOperator<Reading> mapper) {
+  static LatticeTile mapReadings(LatticeTile tile, UnaryOperator<Reading> mapper) {
     return new LatticeTile(tile.shape(), tile.readings().stream().map(mapper).toList());
   }
 
-  private static LatticeTile createRaster(Shape shape, double west, double spacingDegrees) {
+  static LatticeTile createRaster(Shape shape, double west, double spacingDegrees) {
     List<Reading> readings = new ArrayList<>();
     for (int step = 0; step < shape.layerCount(); step++) {
       for (int row = 0; row < shape.rowCount(); row++) {

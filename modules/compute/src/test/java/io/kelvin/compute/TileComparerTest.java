@@ -28,6 +28,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.DoubleSupplier;
+import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -151,6 +153,63 @@ class TileComparerTest {
             .toList());
     // A track's index, times and latitudes, and sometimes the longitudes of a chunk.
     assertTrue(countReadRequests() <= 5L * trackCount, "requestCount is " + countReadRequests());
+  }
+
+  /** K974: a chunk of these tiles has all three times. */
+  @Test
+  void narrowTimeSeriesSharesOnlyItsCommonPixelsWithANeighbour() {
+    Shape shape = new Shape(3, 1000, 4);
+    Tile strip = storeTile(PartnerToleranceTest.createRaster(shape, 8, 3e-5));
+    for (int commonColumnCount = 0; commonColumnCount <= 1; commonColumnCount++) {
+      double west = 8 + (4 - commonColumnCount) * 3e-5;
+      Tile neighbour = storeTile(PartnerToleranceTest.createRaster(shape, west, 3e-5));
+      assertEquals(3000 * commonColumnCount, countShared(strip, neighbour).getReadingCount());
+    }
+  }
+
+  /** K1103: the steps of a few pixels must not lower the tolerance below their rounding. */
+  @Test
+  void roundedCopyOfALongSeriesOfFewPixelsSharesAllReadings() {
+    LatticeTile series = PartnerToleranceTest.createRaster(new Shape(9000, 2, 2), 10.0001, 58e-5);
+    LatticeTile copy =
+        PartnerToleranceTest.mapReadings(
+            series,
+            it ->
+                new Reading(
+                    Math.rint(it.lat() * 1e4) / 1e4,
+                    it.lon(),
+                    it.timeMillis(),
+                    it.sst(),
+                    it.wind()));
+    assertEquals(36_000, countShared(storeTile(series), storeTile(copy)).getEqualCount());
+  }
+
+  /** K972: of classes with shares of 10%, 75% and 15%, 59.5% are equal by chance. */
+  @Test
+  void chanceEqualCountFollowsFromTheValuesOfTheSharedReadings() {
+    LatticeTile raster = PartnerToleranceTest.createRaster(new Shape(1, 200, 200), 8, 0.01);
+    SplittableRandom random = new SplittableRandom(1);
+    Function<DoubleSupplier, Tile> storeValues =
+        values ->
+            storeTile(
+                PartnerToleranceTest.mapReadings(
+                    raster, it -> new Reading(it.lat(), it.lon(), 0, values.getAsDouble(), 1)));
+    DoubleSupplier classes = () -> Math.floorDiv(random.nextInt(100) + 65, 75);
+    Tile first = storeValues.apply(classes);
+    TileComparison.SharedReadings independent = countShared(first, storeValues.apply(classes));
+    assertEquals(0.595, independent.getEqualCount() / 40_000.0, 0.01);
+    assertEquals(0.595, independent.getChanceEqualCount() / 40_000, 0.01);
+    assertEquals(0.595, countShared(first, first).getChanceEqualCount() / 40_000, 0.01);
+    Tile continuous = storeValues.apply(random::nextDouble);
+    assertEquals(0, countShared(continuous, continuous).getChanceEqualCount(), 0.1);
+  }
+
+  private TileComparison.SharedReadings countShared(Tile first, Tile second) {
+    return comparer
+        .compareTiles(
+            createRequest(first, second).toBuilder().setScope(Scope.SHARED_READINGS).build())
+        .join()
+        .getSharedReadings();
   }
 
   @Test

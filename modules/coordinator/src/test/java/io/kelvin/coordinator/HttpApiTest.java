@@ -423,6 +423,29 @@ class HttpApiTest {
     assertEndedAt(baseVersion + 1, tiles);
   }
 
+  /** K961: --skip-unchanged must not skip a file whose tile is about to end. */
+  @Test
+  void lookupOfFingerprintsOmitsATileThatAPendingDeletionWillEnd() throws IOException {
+    replaceClusterWithLatestLevel();
+    cluster.ingestTiles(DeletionBatch.MAX_TILE_COUNT);
+    TileRecord tile = cluster.getLiveTiles().getLast();
+    String path = "/v1/datasets/swath/fingerprints";
+    Map<String, Object> entry = Map.of("version", tile.getVersion(), "fingerprint", "1".repeat(16));
+    getJson(200, "POST", path, Json.write(Map.of("tiles", List.of(entry))));
+    String lookup = Json.write(Map.of("tile_ids", List.of(tile.getTileId())));
+    assertEquals(1, Json.getList(getJson(200, "POST", path + "/lookup", lookup), "tiles").size());
+
+    StartDeletion.Builder deletion =
+        StartDeletion.newBuilder()
+            .setDataset("swath")
+            .setRequestId("r")
+            .addAllVersionBounds(List.of(1L, cluster.catalog.getVersion() + 1));
+    cluster.await(
+        cluster.getLeader().term().submit(Command.newBuilder().setStartDeletion(deletion)));
+    assertEquals(List.of(), Json.getList(getJson(200, "POST", path + "/lookup", lookup), "tiles"));
+    assertTrue(cluster.catalog.findLiveTile("swath", tile.getTileId()).isPresent());
+  }
+
   private static String createDeletion(long baseVersion, Object after) {
     return Json.write(
         Map.of("filter", Map.of("id_pattern", "*"), "base_version", baseVersion, "after", after));

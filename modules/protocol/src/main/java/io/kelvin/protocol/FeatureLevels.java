@@ -78,6 +78,9 @@ public final class FeatureLevels {
   /** A repeated upload records the declarations that a tile of an earlier release lacks. */
   public static final int RERUN_DECLARATIONS = 7;
 
+  /** Every compute node screens the candidates of the duplicate check. */
+  public static final int CANDIDATE_SCREENING = 7;
+
   public static final int LATEST = 7;
 
   /** The levels of this build. */

@@ -4,6 +4,7 @@ import io.kelvin.protocol.BlobHeader;
 import io.kelvin.transport.FilePayload;
 import io.kelvin.transport.PageCache;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
@@ -137,6 +138,18 @@ final class BlobFile {
     while (unwritten.hasRemaining()) {
       channel.write(unwritten, HEADER_LENGTH + contentOffset + unwritten.position());
     }
+  }
+
+  /** Maps the file's first {@code length} bytes. Such a file has no header. */
+  ByteBuffer mapZeroedBytes(long length, Arena arena) throws IOException {
+    // Allocating the blocks now turns a full disk into an exception, instead of a page fault.
+    ByteBuffer zeros = ByteBuffer.allocate(16 * PAGE_LENGTH);
+    for (long offset = 0; offset < length; ) {
+      offset +=
+          channel.write(
+              zeros.clear().limit((int) Math.min(length - offset, zeros.capacity())), offset);
+    }
+    return channel.map(FileChannel.MapMode.READ_WRITE, 0, length, arena).asByteBuffer();
   }
 
   FilePayload.Range getRange(long contentOffset, int length) {

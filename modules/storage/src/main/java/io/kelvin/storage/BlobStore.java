@@ -3,6 +3,7 @@ package io.kelvin.storage;
 import io.kelvin.protocol.proto.BlobFileKind;
 import io.kelvin.protocol.proto.BlobKind;
 import io.kelvin.transport.Payload;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;
@@ -50,6 +51,9 @@ public interface BlobStore {
 
     /** Returns bytes that have been written; the payload stays valid after the draft closes. */
     Payload read(long offset, int length);
+
+    /** Fills the draft with zeros, and returns it as writable memory until {@code arena} closes. */
+    ByteBuffer mapZeroedBytes(Arena arena);
 
     /**
      * Makes the blob visible atomically; if {@code isDurable}, returns once it survives a crash.

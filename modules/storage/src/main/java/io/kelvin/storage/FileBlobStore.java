@@ -11,6 +11,7 @@ import io.kelvin.transport.PageCache;
 import io.kelvin.transport.Payload;
 import io.kelvin.transport.PayloadPool;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -717,6 +718,15 @@ public final class FileBlobStore implements BlobStore, AutoCloseable {
         file.write(offset, bytes);
       } catch (IOException failure) {
         throw convert("write a blob", failure);
+      }
+    }
+
+    @Override
+    public ByteBuffer mapZeroedBytes(Arena arena) {
+      try {
+        return file.mapZeroedBytes(length, arena);
+      } catch (IOException failure) {
+        throw convert("map a scratch file", failure);
       }
     }
 

@@ -12,6 +12,7 @@ import io.kelvin.storage.OpenRanges;
 import io.kelvin.storage.ScrubProgress;
 import io.kelvin.transport.Payload;
 import java.io.ByteArrayOutputStream;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -148,6 +149,11 @@ public final class MemoryBlobStore implements BlobStore {
       @Override
       public Payload read(long offset, int count) {
         return Payload.wrap(contents.slice((int) offset, count));
+      }
+
+      @Override
+      public ByteBuffer mapZeroedBytes(Arena arena) {
+        return contents.slice();
       }
 
       @Override

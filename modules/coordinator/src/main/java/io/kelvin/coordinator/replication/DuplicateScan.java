@@ -14,9 +14,11 @@ import io.kelvin.protocol.proto.TileComparison;
 import io.kelvin.protocol.proto.TileRecord;
 import io.kelvin.transport.Failures;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 
 /** Lists the live tiles of a dataset that are duplicates of earlier ones, and changes nothing. */
@@ -50,14 +52,42 @@ public final class DuplicateScan {
 
   /**
    * Adds the files, and the addresses of their live replicas, of each committed tile in {@code
-   * request}.
+   * request}, and the node of a screening.
    */
   static CompareTilesRequest.Builder locateTiles(
-      LeaderTerm term, ReplicaSets replicaSets, CompareTilesRequest request) {
+      LeaderTerm term,
+      Membership membership,
+      ReplicaSets replicaSets,
+      CompareTilesRequest request) {
     CompareTilesRequest.Builder located = request.toBuilder();
     locateTile(term, replicaSets, located.getFirstBuilder());
-    locateTile(term, replicaSets, located.getSecondBuilder());
+    listOtherTiles(located).forEach(tile -> locateTile(term, replicaSets, tile));
+    if (request.hasScreening()) {
+      long key = request.getScreening().getAffinityKey();
+      membership.getLiveComputeNodes().stream()
+          .max(Comparator.comparingLong(node -> computeAffinity(key, node)))
+          .ifPresent(
+              node ->
+                  located
+                      .getScreeningBuilder()
+                      .setNodeId(node.getNodeId())
+                      .setNodeAddress(node.getAddress()));
+    }
     return located;
+  }
+
+  /** Returns the tiles besides the first that {@code request} reads. */
+  static List<CompareTilesRequest.Tile.Builder> listOtherTiles(
+      CompareTilesRequest.Builder request) {
+    return request.hasScreening()
+        ? request.getScreeningBuilder().getLocatedTilesBuilderList()
+        : List.of(request.getSecondBuilder());
+  }
+
+  /** Rendezvous hashing: a key moves only if its node leaves, or to a node that joins. */
+  private static long computeAffinity(long key, NodeInfo node) {
+    return new SplittableRandom(new SplittableRandom(key).nextLong() + node.getNodeId().hashCode())
+        .nextLong();
   }
 
   static void locateTile(
@@ -172,9 +202,10 @@ public final class DuplicateScan {
       throw new KelvinException(ErrorCode.UNAVAILABLE, "no compute node is live to compare tiles");
     }
     String address = nodes.get(term.getRandom().nextInt(nodes.size())).getAddress();
-    CompareTilesRequest.Builder batch = locateTiles(term, replicaSets, requests.getFirst());
+    CompareTilesRequest.Builder batch =
+        locateTiles(term, membership, replicaSets, requests.getFirst());
     for (CompareTilesRequest request : requests.subList(1, requests.size())) {
-      batch.addFurtherRequests(locateTiles(term, replicaSets, request));
+      batch.addFurtherRequests(locateTiles(term, membership, replicaSets, request));
     }
     LayoutPins.Pin pin = term.getLayoutPins().pinLayout(dataset);
     return term.watchCall(

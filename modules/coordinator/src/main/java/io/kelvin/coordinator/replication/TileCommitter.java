@@ -87,7 +87,8 @@ final class TileCommitter {
         pendingUploads.renewLease(blobId);
         // An upload without a readable copy fails soon, and must not fail its successors.
         yield missing.requests().stream()
-            .flatMap(request -> pendingUploads.findCommit(request.getSecond().getBlobId()).stream())
+            .flatMap(request -> DuplicateScan.listOtherTiles(request.toBuilder()).stream())
+            .flatMap(other -> pendingUploads.findCommit(other.getBlobId()).stream())
             .filter(hasReadableCopy.negate())
             .findFirst()
             .map(unreadable -> awaitUpload(unreadable, commit, comparisons))

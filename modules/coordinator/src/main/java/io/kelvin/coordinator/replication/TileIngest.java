@@ -405,20 +405,18 @@ public final class TileIngest {
     TileAcknowledgement.Builder reply = TileAcknowledgement.newBuilder().setHasLease(true);
     for (CompareTilesRequest comparison : comparisons) {
       CompareTilesRequest.Builder located =
-          DuplicateScan.locateTiles(term, replicaSets, comparison);
+          DuplicateScan.locateTiles(term, membership, replicaSets, comparison);
       if (located.getFirst().getBlobId() == request.getBlobId()) {
         membership
             .findNodes(request.getCopiesList())
             .forEach(node -> located.getFirstBuilder().addReplicaAddresses(node.getAddress()));
       }
-      pendingUploads
-          .findCommit(located.getSecond().getBlobId())
-          .filter(_ -> located.getSecond().getReplicaAddressesCount() == 0)
-          .ifPresent(
-              pending ->
-                  located
-                      .getSecondBuilder()
-                      .addAllReplicaAddresses(listReadableAddresses(pending)));
+      for (CompareTilesRequest.Tile.Builder other : DuplicateScan.listOtherTiles(located)) {
+        pendingUploads
+            .findCommit(other.getBlobId())
+            .filter(_ -> other.getReplicaAddressesCount() == 0)
+            .ifPresent(pending -> other.addAllReplicaAddresses(listReadableAddresses(pending)));
+      }
       reply.addRequiredComparisons(located);
     }
     return reply.build();
