@@ -5,5 +5,5 @@
 - **Cause.** `QueryRunner` released the result after any failure, and `AdminClient.sendSlowRequest` counted attempts that advanced against the retry timeout.
 - **Fix.** The command still fails at its retry timeout, but keeps a finished result, and prints the command that downloads it. A slow request whose reply breaks off starts the retry timeout again,
   up to 10 times, as an upload does ([K832](bug-K832-long-upload-fails-at-second-fault.md)).
-- **Cost.** Such a result stays until it expires. Python's `Client.query` still releases its result on any exception, as documented; `submit` and `get_result` do not.
+- **Cost.** Such a result stays until it expires. Python's `Client.query` followed later ([K1064](bug-K1064-outage-cancels-query.md)).
 - **Tests.** `QueryRunnerTest`, `AdminClientTest.interruptedBackupStartsTheRetryTimeoutAgain`.

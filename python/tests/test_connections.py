@@ -10,14 +10,15 @@ import time
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
-from unittest.mock import Mock
+from unittest.mock import Mock, patch
 
 import google_crc32c
 import pytest
 from zarr.core.buffer import default_buffer_prototype
 
+from kelvin.client import Client
 from kelvin.download import SliceDownloader
-from kelvin.errors import KelvinError, UnavailableError
+from kelvin.errors import KelvinError, UnavailableError, create_error
 from kelvin.store import ResultStore
 from kelvin.transport import JsonObject, Transport
 
@@ -242,3 +243,35 @@ def test_failed_slice_is_downloaded_when_a_running_query_lists_it_again() -> Non
 
         SliceDownloader(transport, "/v1/queries/1", lambda _: sink).run(poll_slices)
     assert sink.add_chunks.call_count == 1
+
+
+def test_slice_that_breaks_off_starts_the_retry_timeout_again() -> None:
+    sink = Mock(needs_chunks=True)
+    pack = create_empty_pack_response()
+    # An attempt repeats a truncated request once, on another connection.
+    with serve_responses([[pack, pack[:-1]], *[[pack[:-1]]] * 5, [pack]]) as (transport, url):
+        transport.retry_timeout_seconds = 0.3
+
+        def poll_slices(_parameters: dict[str, str]) -> JsonObject:
+            time.sleep(transport.retry_timeout_seconds)
+            slices = [{"slice": 0, "urls": [url]}]
+            return {"state": "succeeded", "cursor": "", "plan_hash": "1", "slices": slices, "slice_count": 1}
+
+        SliceDownloader(transport, "/v1/queries/1", lambda _: sink).run(poll_slices)
+    assert sink.add_chunks.call_count == 1
+
+
+@pytest.mark.parametrize(
+    ("status", "is_kept"),
+    [
+        (create_error("unavailable", "no leader"), True),
+        (create_error("internal", "a bug"), False),
+        ({"state": "failed", "error": {"code": "unavailable", "message": "the query's own"}}, False),
+    ],
+)
+def test_query_is_kept_only_after_an_outage(status: JsonObject | KelvinError, is_kept: bool) -> None:
+    transport = Mock(**{"request_json.side_effect": [{"query_id": "1"}, status]})
+    with patch("kelvin.query.threading") as query_threading, pytest.raises(KelvinError) as failure:
+        Client(transport).query({})
+    assert query_threading.Thread.called != is_kept
+    assert getattr(failure.value, "query_id", None) == ("1" if is_kept else None)

@@ -7,7 +7,7 @@ time on each (journal/small-query-latency.md). TLS, and every unusual response o
 import re
 import socket
 from collections import defaultdict, deque
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 
 _PLAIN_URL = re.compile(r"http://([\w.-]+):(\d{1,5})(/[!-~]*)", re.ASCII)
@@ -37,10 +37,12 @@ class _Connection:
         self._reader.close()
         self._socket.close()
 
-    def exchange(self, request: bytes, timeout_seconds: float) -> Response:
+    def exchange(self, request: bytes, timeout_seconds: float, on_body_start: Callable[[], None]) -> Response:
         """Raise ValueError unless the response is complete and has a Content-Length."""
         self._socket.settimeout(timeout_seconds)
-        self._socket.sendall(request)
+        unsent = memoryview(request)
+        while unsent:  # sendall() would apply the timeout to the whole request
+            unsent = unsent[self._socket.send(unsent) :]
         status = _STATUS_LINE.match(self._reader.readline(_MAX_LINE_BYTES))
         if not status:
             raise ValueError("the response has no HTTP/1.1 status line")
@@ -53,6 +55,7 @@ class _Connection:
             headers[name.lower()] = value.strip()
         if line != b"\r\n" or not headers.get("content-length", "").isdecimal() or "transfer-encoding" in headers:
             raise ValueError("the response is not delimited by Content-Length")
+        on_body_start()
         data = self._reader.read(int(headers["content-length"]))
         if len(data) != int(headers["content-length"]):
             raise ValueError(f"the response ended after {len(data)} of {headers['content-length']} bytes")
@@ -68,7 +71,13 @@ class PlainConnectionPool:
         )
 
     def try_request(
-        self, method: str, url: str, headers: Mapping[str, str], body: bytes, timeout_seconds: float
+        self,
+        method: str,
+        url: str,
+        headers: Mapping[str, str],
+        body: bytes,
+        timeout_seconds: float,
+        on_body_start: Callable[[], None],
     ) -> Response | None:
         """Return the response, or None if the request, which must be idempotent, is to be sent another way.
 
@@ -86,7 +95,9 @@ class PlainConnectionPool:
                 connection = idle_connections.pop()
             except IndexError:
                 connection = _Connection(socket.create_connection((host, port), timeout_seconds))
-            response = connection.exchange("\r\n".join([*lines, "", ""]).encode() + body, timeout_seconds)
+            response = connection.exchange(
+                "\r\n".join([*lines, "", ""]).encode() + body, timeout_seconds, on_body_start
+            )
         except TimeoutError:
             raise
         except (OSError, OverflowError, ValueError):

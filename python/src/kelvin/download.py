@@ -9,7 +9,7 @@ from typing import Generic, Protocol, TypeVar
 from urllib.parse import urlsplit
 
 from kelvin.connections import Response
-from kelvin.errors import KelvinError, create_error
+from kelvin.errors import KelvinError, TransferInterruptedError, create_error
 from kelvin.packs import Content, parse_pack
 from kelvin.transport import JsonObject, Retry, Transport
 
@@ -106,7 +106,7 @@ class SliceDownloader(Generic[Sink]):
             except KelvinError as failure:
                 _raise_if_final(failure)
                 self._failure_times[urlsplit(url).netloc] = time.monotonic()
-                error = failure
+                error = _select_error(error, failure)
         raise error
 
 
@@ -124,6 +124,11 @@ def _raise_if_final(error: KelvinError) -> None:
         raise error
 
 
+def _select_error(earlier: KelvinError | None, later: KelvinError) -> KelvinError:
+    """Prefer an interruption, which starts the retry timeout again."""
+    return earlier if isinstance(earlier, TransferInterruptedError) else later
+
+
 def _remove_failed_transfers(transfers: dict[int, Future[None]]) -> KelvinError | None:
     """Wait for all transfers, and return the error of one that failed."""
     error = None
@@ -132,6 +137,6 @@ def _remove_failed_transfers(transfers: dict[int, Future[None]]) -> KelvinError 
             transfer.result()
         except KelvinError as failure:
             _raise_if_final(failure)
-            error = failure
+            error = _select_error(error, failure)
             del transfers[index]
     return error

@@ -41,6 +41,13 @@ class RefusedError(KelvinError):
 class UnavailableError(KelvinError):
     """The cluster, or every replica of some data, is unreachable."""
 
+    query_id: str | None = None
+    """The query that `get_result` gave up on, which the cluster keeps."""
+
+
+class TransferInterruptedError(UnavailableError):
+    """A response broke off or stalled after its body had begun."""
+
 
 class QueryCancelledError(KelvinError):
     """The query was cancelled."""

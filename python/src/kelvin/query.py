@@ -15,8 +15,8 @@ from tqdm.auto import tqdm
 from kelvin.arrays import ResultArrays
 from kelvin.command import run_command
 from kelvin.download import Download, Sink, SinkFactory, SliceDownloader
-from kelvin.errors import EmptyResultWarning, KelvinError, create_error, parse_error
-from kelvin.transport import JsonObject, Retry, Transport
+from kelvin.errors import EmptyResultWarning, KelvinError, UnavailableError, create_error, parse_error
+from kelvin.transport import TRANSIENT_CODES, JsonObject, Retry, Transport
 
 MAX_EAGER_BYTES = 1 << 30
 """A result above this dense size is opened lazily, unless the caller decides."""
@@ -31,6 +31,7 @@ class RemoteQuery:
     def __init__(self, transport: Transport, query_id: str) -> None:
         self._transport = transport
         self._path = f"/v1/queries/{quote(query_id, safe='')}"
+        self._has_failed = False
         self.id = query_id
 
     def __repr__(self) -> str:
@@ -60,7 +61,8 @@ class RemoteQuery:
                 `MAX_EAGER_BYTES` is lazy.
             progress: whether to show a progress bar; by default on a terminal and in a notebook.
             release: whether to release a result that is not lazy, and to cancel the query on any
-                exception, KeyboardInterrupt included.
+                exception, KeyboardInterrupt included. If the cluster is unavailable for longer than the
+                retry timeout, the query is kept, and the `query_id` of the `UnavailableError` names it.
         """
         max_eager_bytes = MAX_EAGER_BYTES if lazy is None else -1 if lazy else math.inf
         is_lazy = False
@@ -83,6 +85,11 @@ class RemoteQuery:
                 for name in ("zarr_conventions", "spatial:dimensions", "spatial:transform"):
                     array.attrs.pop(name, None)
             return dataset
+        except UnavailableError as error:
+            if error.code in TRANSIENT_CODES and not self._has_failed:
+                release, error.query_id = False, self.id
+                error.add_note(f"The query is kept; client.get_query({self.id!r}).get_result() fetches its result.")
+            raise
         finally:
             if release and not is_lazy:
                 # The caller need not wait for this, and the interpreter does before it exits.
@@ -128,6 +135,7 @@ class RemoteQuery:
         path = f"{self._path}{path_suffix}?{urlencode({'wait_millis': _LONG_POLL_MILLIS, **parameters})}"
         status = self._transport.request_json("GET", path, wait_seconds=_LONG_POLL_MILLIS / 1000)
         if status["state"] == "failed":
+            self._has_failed = True
             raise parse_error(status["error"])
         if status["state"] == "cancelled":
             raise create_error("cancelled", f"query {self.id} was cancelled")

@@ -5,6 +5,7 @@ import json
 import math
 import os
 import ssl
+import threading
 import time
 import uuid
 from collections.abc import Callable, Sequence
@@ -15,7 +16,7 @@ from urllib.parse import urlsplit
 import urllib3
 
 from kelvin.connections import MAX_IDLE_COUNT_PER_HOST, PlainConnectionPool, Response
-from kelvin.errors import KelvinError, create_error, parse_error
+from kelvin.errors import KelvinError, TransferInterruptedError, create_error, parse_error
 
 JsonObject = dict[str, Any]
 Parsed = TypeVar("Parsed")
@@ -24,6 +25,8 @@ TRANSIENT_CODES = {"unavailable", "not_leader", "timeout"}
 CHUNK_KEY_HEADER = "kelvin-chunk-key"
 _STOPPED_CLUSTER_TIMEOUT_SECONDS = 2.0
 _SUSPICION_SECONDS = 20.0
+_MAX_INTERRUPTION_COUNT = 10
+"""How many attempts that fail after they have advanced start the retry timeout again."""
 
 
 class Request(NamedTuple):
@@ -44,13 +47,18 @@ class Retry:
     """The backoff, deadline and attempt timeout of one logical request."""
 
     def __init__(self, timeout_seconds: float) -> None:
+        self._timeout_seconds = timeout_seconds
         self._deadline = time.monotonic() + timeout_seconds
+        self._interruption_count = 0
         self._backoff_seconds = 0.01
         # Short, since a paused node accepts connections; it doubles so that a slow request completes.
         self.attempt_timeout_seconds = 1.5
 
     def wait_for_next_attempt(self, error: KelvinError) -> None:
         """Sleep until the next attempt, or raise `error` if the deadline has passed."""
+        if isinstance(error, TransferInterruptedError) and self._interruption_count < _MAX_INTERRUPTION_COUNT:
+            self._interruption_count += 1
+            self._deadline = time.monotonic() + self._timeout_seconds
         if time.monotonic() >= self._deadline:
             raise error
         if error.code == "timeout":
@@ -213,7 +221,13 @@ class Transport:
 
     def send_request(self, request: Request) -> Response:
         """Make one attempt. Errors name only the host, since a URL can hold a ticket."""
-        response = self._exchange(request)
+        has_body_started = threading.Event()
+        try:
+            response = self._exchange(request, has_body_started.set)
+        except KelvinError as error:
+            if has_body_started.is_set() and error.code in TRANSIENT_CODES:
+                raise TransferInterruptedError(str(error), error.code) from error
+            raise
         if response.status < 400 or (response.status == 404 and CHUNK_KEY_HEADER in response.headers):
             return response
         try:
@@ -231,12 +245,12 @@ class Transport:
             self._pools_by_process_id.setdefault(process_id, _ConnectionPools(general, PlainConnectionPool()))
         return self._pools_by_process_id[process_id]
 
-    def _exchange(self, request: Request) -> Response:
+    def _exchange(self, request: Request, on_body_start: Callable[[], None]) -> Response:
         method, url, timeout_seconds, headers, body = request
         host = request.host
         pools = self._get_pools()
         try:
-            if plain := pools.plain.try_request(method, url, headers, body or b"", timeout_seconds):
+            if plain := pools.plain.try_request(method, url, headers, body or b"", timeout_seconds, on_body_start):
                 return plain
             response = pools.general.request(
                 method,
@@ -246,7 +260,10 @@ class Transport:
                 timeout=timeout_seconds,
                 retries=False,
                 redirect=False,
+                preload_content=False,
             )
+            on_body_start()
+            data = response.read()
         except urllib3.exceptions.NewConnectionError as failure:
             raise create_error("unavailable", f"cannot connect to {host}") from failure
         except (urllib3.exceptions.TimeoutError, TimeoutError) as failure:
@@ -256,9 +273,7 @@ class Transport:
                 message = f"untrusted TLS certificate at {host} (see ca_file): {failure}"
                 raise create_error("unauthenticated", message) from failure
             raise create_error("unavailable", f"{host}: {failure}") from failure
-        return Response(
-            response.status, {name.lower(): value for name, value in response.headers.items()}, response.data
-        )
+        return Response(response.status, {name.lower(): value for name, value in response.headers.items()}, data)
 
 
 def _has_untrusted_certificate(error: KelvinError) -> bool:

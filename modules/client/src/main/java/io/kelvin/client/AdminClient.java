@@ -192,20 +192,7 @@ public final class AdminClient {
       }
     }
     Retry retry = coordinators.createRetry().deferDeadline();
-    return coordinators.send(
-        method,
-        path,
-        body,
-        SLOW_REQUEST_MILLIS,
-        retry,
-        reply -> {
-          try {
-            return reader.readReply(reply);
-          } catch (IOException interruption) {
-            retry.recordInterruption();
-            throw interruption;
-          }
-        });
+    return coordinators.send(method, path, body, SLOW_REQUEST_MILLIS, retry, reader);
   }
 
   private static long copyDurably(InputStream body, Path file) throws IOException {

@@ -20,7 +20,7 @@ final class Coordinators {
   /** Bounds the retries for a cluster that is known to be stopped, but may be about to start. */
   private static final long STOPPED_CLUSTER_TIMEOUT_MILLIS = 2000;
 
-  /** Consumes the body of a 2xx reply. An IOException causes a retry. */
+  /** Consumes the body of a 2xx reply. An IOException causes a retry, with a new deadline. */
   @FunctionalInterface
   interface ReplyReader<T> {
     T readReply(HttpReply reply) throws IOException;
@@ -114,7 +114,12 @@ final class Coordinators {
         try (HttpReply reply =
             createAuthorizedCall(method, url, idempotencyKey, timeoutMillis).send(body)) {
           preferredIndex = choosePreferredIndex(index, reply.getHeader("kelvin-leader"));
-          return reader.readReply(reply);
+          try {
+            return reader.readReply(reply);
+          } catch (IOException interruption) {
+            retry.recordInterruption();
+            throw interruption;
+          }
         }
       } catch (ConnectException | UnknownHostException refusal) {
         failure = Retry.toException(url, refusal);

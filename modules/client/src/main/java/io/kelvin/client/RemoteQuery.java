@@ -1,7 +1,6 @@
 package io.kelvin.client;
 
 import io.kelvin.core.ErrorCode;
-import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
 import java.util.Map;
 import java.util.Optional;
@@ -73,24 +72,16 @@ public final class RemoteQuery {
 
   /**
    * Returns the status and the slices that {@code cursor} has not seen, or all slices without one.
-   * Throws if the query has failed or was cancelled.
    */
   Map<String, Object> pollSlices(@Nullable String cursor) {
     String parameters = cursor == null ? "" : "&cursor=" + Coordinators.encode(cursor);
-    Map<String, Object> status =
-        coordinators.send(
-            "GET",
-            path + "/slices?wait_millis=" + LONG_POLL_MILLIS + parameters,
-            null,
-            LONG_POLL_MILLIS,
-            coordinators.createRetry(),
-            HttpReply::readJson);
-    return switch (Json.getString(status, "state")) {
-      case "failed" -> throw HttpReply.toException(Json.getObject(status, "error"));
-      case "cancelled" ->
-          throw new KelvinException(ErrorCode.CANCELLED, "query " + id + " was cancelled");
-      default -> status;
-    };
+    return coordinators.send(
+        "GET",
+        path + "/slices?wait_millis=" + LONG_POLL_MILLIS + parameters,
+        null,
+        LONG_POLL_MILLIS,
+        coordinators.createRetry(),
+        HttpReply::readJson);
   }
 
   /** Returns the slice pack of the Zarr metadata and coordinates under the given plan. */

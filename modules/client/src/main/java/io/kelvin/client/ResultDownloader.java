@@ -23,6 +23,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -63,6 +64,10 @@ public final class ResultDownloader {
     final Set<Long> sliceIndices = new HashSet<>();
     final AtomicLong downloadedBytes = new AtomicLong();
     final AtomicLong resumedBytes = new AtomicLong();
+
+    /** Whether a transfer has broken off in its body since the last retry. */
+    final AtomicBoolean hasInterruption = new AtomicBoolean();
+
     long listedBytes;
 
     PlanDownload(String planHash, Path directory, boolean isResumable) {
@@ -80,6 +85,7 @@ public final class ResultDownloader {
   private final SuspectHosts suspectHosts = new SuspectHosts();
   private ExecutorService workers;
   private boolean isResumable;
+  private boolean hasQueryFailed;
   private int planCount;
 
   /** The result will be a subdirectory of {@code stagingDirectory}, which must exist. */
@@ -110,11 +116,9 @@ public final class ResultDownloader {
     return download();
   }
 
-  /** Returns whether the query has succeeded, and a later download may not meet {@code failure}. */
+  /** Returns whether {@code failure} is an outage's and not the query's, so that it can pass. */
   public boolean isResumableAfter(Exception failure) {
-    return successNanos != 0
-        && failure instanceof KelvinException error
-        && Retry.isTransient(error);
+    return !hasQueryFailed && failure instanceof KelvinException error && Retry.isTransient(error);
   }
 
   private Download pollUntilComplete() {
@@ -123,7 +127,7 @@ public final class ResultDownloader {
     Retry retry = query.getCoordinators().createRetry();
     long bytesAtLastFailure = -1;
     while (true) {
-      Map<String, Object> status = query.pollSlices(cursor);
+      Map<String, Object> status = pollSlices(cursor);
       cursor = status.get("cursor") instanceof String nextCursor ? nextCursor : null;
       boolean hasSucceeded = Json.getString(status, "state").equals("succeeded");
       if (hasSucceeded && successNanos == 0) {
@@ -162,6 +166,9 @@ public final class ResultDownloader {
           bytesAtLastFailure = plan.downloadedBytes.get();
           retry = query.getCoordinators().createRetry();
         }
+        if (plan.hasInterruption.getAndSet(false)) {
+          retry.recordInterruption();
+        }
         if (!hasSucceeded) {
           // The coordinator decides how long an active query waits for its compute nodes.
           retry.deferDeadline();
@@ -170,7 +177,7 @@ public final class ResultDownloader {
           retry.awaitNextAttempt(failure);
         } catch (KelvinException timeout) {
           // The status precedes the failed attempt, which may have started a recomputation.
-          if (timeout.getCode() == ErrorCode.CANCELLED || !isRecomputing(query.pollSlices(null))) {
+          if (timeout.getCode() == ErrorCode.CANCELLED || !isRecomputing(pollSlices(null))) {
             throw timeout;
           }
           retry = query.getCoordinators().createRetry();
@@ -178,6 +185,20 @@ public final class ResultDownloader {
         cursor = null; // lists every slice again, with fresh URLs
       }
     }
+  }
+
+  /** Throws if the query has failed or was cancelled. */
+  private Map<String, Object> pollSlices(@Nullable String cursor) {
+    Map<String, Object> status = query.pollSlices(cursor);
+    String state = Json.getString(status, "state");
+    hasQueryFailed = state.equals("failed");
+    return switch (state) {
+      case "failed" -> throw HttpReply.toException(Json.getObject(status, "error"));
+      case "cancelled" ->
+          throw new KelvinException(
+              ErrorCode.CANCELLED, "query " + query.getId() + " was cancelled");
+      default -> status;
+    };
   }
 
   private static boolean isRecomputing(Map<String, Object> status) {
@@ -293,8 +314,10 @@ public final class ResultDownloader {
     }
     var failure = new KelvinException(ErrorCode.UNAVAILABLE, "no compute node is live");
     for (String url : suspectHosts.filterUrls(urls)) {
+      boolean hasReply = false;
       try (InputStream pack =
           query.getCoordinators().createCall("GET", url, timeoutMillis).send(null)) {
+        hasReply = true;
         List<SlicePackIndex.Entry> entries = plan.extractor.extractPack(pack);
         if (plan.journal != null) {
           plan.journal.appendSlice(index, entries);
@@ -302,6 +325,7 @@ public final class ResultDownloader {
         plan.downloadedBytes.addAndGet(length);
         return;
       } catch (IOException networkFailure) {
+        plan.hasInterruption.compareAndSet(false, hasReply);
         failure = Retry.toException(url, networkFailure);
       } catch (KelvinException errorReply) {
         failure = errorReply;

@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
@@ -206,6 +207,9 @@ public final class TileUploader {
           TIMEOUT_FACTOR * retry.getAttemptTimeoutMillis() + tile.length / MIN_BYTES_PER_MILLI;
       HttpCall call = coordinators.createCall("PUT", url + parameters, timeoutMillis);
       long startMillis = retry.getElapsedMillis();
+      AtomicLong nodeProgressCount = new AtomicLong();
+      AtomicBoolean hasAdvancedOnNode = new AtomicBoolean();
+      boolean hasAdvanced = false;
       KelvinException failure;
       try {
         Map<String, Object> acknowledgement =
@@ -216,7 +220,12 @@ public final class TileUploader {
                 tile,
                 timeoutMillis,
                 getKnownProgress(),
-                () -> reportWaitReason(tileId, url + parameters, timeoutMillis));
+                () -> {
+                  boolean isAdvancing =
+                      fetchIsAdvancing(tileId, url + parameters, timeoutMillis, nodeProgressCount);
+                  hasAdvancedOnNode.compareAndSet(false, isAdvancing);
+                  return isAdvancing;
+                });
         progressCount.incrementAndGet();
         return acknowledgement;
       } catch (IOException networkFailure) {
@@ -226,11 +235,12 @@ public final class TileUploader {
             retry.getElapsedMillis()
                 - startMillis
                 - (failure.getCode() == ErrorCode.TIMEOUT ? call.getWriteIdleMillis() : 0);
-        if (advancingMillis >= Retry.INITIAL_TIMEOUT_MILLIS) {
-          retry.recordInterruption();
-        }
+        hasAdvanced = advancingMillis >= Retry.INITIAL_TIMEOUT_MILLIS;
       } catch (KelvinException errorReply) {
         failure = errorReply;
+      }
+      if (hasAdvanced || hasAdvancedOnNode.get()) {
+        retry.recordInterruption();
       }
       if (Retry.hasUntrustedCertificate(failure.getCause())) {
         untrustedOrigins.add(HttpCall.getOrigin(url));
@@ -270,13 +280,13 @@ public final class TileUploader {
       byte[] tile,
       int timeoutMillis,
       long startProgress,
-      BooleanSupplier isBeingChecked)
+      BooleanSupplier isAdvancing)
       throws IOException {
     call.addHeader("Content-Type", "application/octet-stream");
     call.setReadTimeout(Integer.MAX_VALUE); // The watchdog ends the call.
     Thread watchdog =
         Thread.startVirtualThread(
-            () -> watchUpload(call, url, timeoutMillis, startProgress, isBeingChecked));
+            () -> watchUpload(call, url, timeoutMillis, startProgress, isAdvancing));
     try (HttpReply reply = call.send(metadata, tile)) {
       return reply.readJson();
     } catch (IOException failure) {
@@ -298,12 +308,11 @@ public final class TileUploader {
       String url,
       int timeoutMillis,
       long startProgress,
-      BooleanSupplier isBeingChecked) {
+      BooleanSupplier isAdvancing) {
     try {
       long lastProgress = startProgress;
       for (int seriesCount = 1;
-          waitWhileHealthy(call, url, timeoutMillis, isBeingChecked)
-              && seriesCount < MAX_SERIES_COUNT;
+          waitWhileHealthy(call, url, timeoutMillis, isAdvancing) && seriesCount < MAX_SERIES_COUNT;
           seriesCount++) {
         long progress = fetchProgress(lastProgress, timeoutMillis);
         if (progress == lastProgress) {
@@ -321,10 +330,10 @@ public final class TileUploader {
 
   /**
    * Waits for one series of extensions, which starts again whenever {@code call} sends a part of
-   * its body, or is in the duplicate check. Returns false at the first failed health check.
+   * its body, or advances on its node. Returns false at the first failed health check.
    */
   private boolean waitWhileHealthy(
-      HttpCall call, String url, int timeoutMillis, BooleanSupplier isBeingChecked)
+      HttpCall call, String url, int timeoutMillis, BooleanSupplier isAdvancing)
       throws InterruptedException {
     int extensionCount = 0;
     long delayMillis = timeoutMillis;
@@ -334,8 +343,7 @@ public final class TileUploader {
       if (delayMillis > 0) {
         extensionCount = 0;
       } else if (isHealthy(url, timeoutMillis / TIMEOUT_FACTOR)) {
-        extensionCount =
-            extensionCount > 0 && isBeingChecked.getAsBoolean() ? 0 : extensionCount + 1;
+        extensionCount = extensionCount > 0 && isAdvancing.getAsBoolean() ? 0 : extensionCount + 1;
         delayMillis = timeoutMillis;
       } else {
         return false;
@@ -371,13 +379,21 @@ public final class TileUploader {
   }
 
   /**
-   * Returns whether the upload to {@code url} is in the duplicate check, and then tells the
-   * listener why. The node ends a check that does not advance.
+   * Returns whether the writes of the upload to {@code url} have advanced since {@code lastCount}
+   * was set, or whether it is in the duplicate check, and then tells the listener why. The node
+   * ends a check that does not advance.
    */
-  private boolean reportWaitReason(String tileId, String url, int timeoutMillis) {
+  private boolean fetchIsAdvancing(
+      String tileId, String url, int timeoutMillis, AtomicLong lastCount) {
     try (HttpReply reply =
         coordinators.createCall("GET", url, timeoutMillis / TIMEOUT_FACTOR).send(null)) {
-      waitListener.accept(tileId, Json.getString(reply.readJson(), "wait_reason"));
+      Map<String, Object> status = reply.readJson();
+      if (status.containsKey("progress_count")) {
+        long count = Json.getLong(status, "progress_count");
+        long previousCount = lastCount.getAndSet(count);
+        return previousCount != 0 && previousCount != count;
+      }
+      waitListener.accept(tileId, Json.getString(status, "wait_reason"));
       return true;
     } catch (IOException | KelvinException _) {
       return false;

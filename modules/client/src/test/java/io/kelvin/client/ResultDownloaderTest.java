@@ -224,6 +224,45 @@ class ResultDownloaderTest {
     assertEquals(Map.of("zarr.json", "a", "x/c/0/0", "zero"), downloadFiles());
   }
 
+  @Test
+  void transferThatBreaksOffStartsTheRetryTimeoutAgain() throws IOException {
+    Reply pack = createPack("x/c/0/0", "zero");
+    int length = pack.body().length;
+    Reply broken = new Reply(200, Arrays.copyOf(pack.body(), length - 2), length, "");
+    server.addReplies(SLICES, createPage("succeeded", "a", 1, createSlice(0, "/zero")));
+    server.addReplies(METADATA, createPack("zarr.json", "a"));
+    server.addReplies("/zero", broken, broken, broken, pack);
+    // A poll and a transfer together outlast the retry timeout of 500 ms.
+    server.replyDelayMillis = 300;
+    var downloader = new ResultDownloader(createQuery(500), directory, 2, (_, _, _) -> {});
+    assertEquals(
+        Map.of("zarr.json", "a", "x/c/0/0", "zero"),
+        readFiles(downloader.download().zarrDirectory()));
+  }
+
+  @Test
+  void onlyTheQuerysOwnFailureIsFinal() {
+    server.addReplies(
+        SLICES,
+        Reply.ofJson("state", "failed", "error", Map.of("code", "unavailable", "message", "t1")),
+        Reply.ofJson("state", "running", "slices", List.of()),
+        Reply.ofError(ErrorCode.UNAVAILABLE));
+    RemoteQuery query = createQuery(0);
+    for (boolean isResumable : List.of(false, true)) {
+      var downloader = new ResultDownloader(query, directory, 2, (_, _, _) -> {});
+      KelvinException failure = assertThrows(KelvinException.class, downloader::download);
+      assertEquals(isResumable, downloader.isResumableAfter(failure));
+    }
+  }
+
+  private RemoteQuery createQuery(long retryTimeoutMillis) {
+    var options =
+        new ConnectionOptions(List.of(server.getUrl()), "t", null, false, retryTimeoutMillis);
+    return new KelvinClient(
+            new Coordinators(options, FakeServer.LONG_ATTEMPT_TIMEOUT_MILLIS, () -> false))
+        .getQuery("q");
+  }
+
   private Map<String, String> downloadFiles() throws IOException {
     return downloadFiles((_, _, _) -> {});
   }

@@ -1,6 +1,7 @@
 package io.kelvin.client;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -96,6 +97,42 @@ class SlowUploadTest {
       uploader.setWaitListener((tileId, reason) -> reasons.add(tileId + ": " + reason));
       uploader.uploadTile("a", new byte[1], "ff", false);
       assertEquals("a: compared", reasons.getFirst());
+    } finally {
+      node.stop(0);
+    }
+  }
+
+  /** Without progress, an attempt ends after 16 health checks, and so is never acknowledged. */
+  @Test
+  @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void uploadIsAwaitedWhileItsReplicasAdvance() throws IOException {
+    AtomicInteger statusCount = new AtomicInteger();
+    List<HttpExchange> uploads = new CopyOnWriteArrayList<>();
+    HttpServer node =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    node.createContext("/health", exchange -> sendJson(exchange, Reply.ofJson()));
+    node.createContext(
+        "/up",
+        exchange -> {
+          if (exchange.getRequestMethod().equals("PUT")) {
+            uploads.add(exchange);
+            statusCount.set(0);
+            return;
+          }
+          sendJson(exchange, Reply.ofJson("progress_count", statusCount.incrementAndGet()));
+          if (statusCount.get() == 17) {
+            sendJson(uploads.getLast(), Reply.ofJson("version", 6));
+          }
+        });
+    node.start();
+    try (FakeServer coordinator = new FakeServer()) {
+      String url = "http://127.0.0.1:" + node.getAddress().getPort() + "/up?ticket=t";
+      coordinator.addReplies("/v1/", Reply.ofJson("base_version", 5, "urls", List.of(url)));
+      var options = new ConnectionOptions(List.of(coordinator.getUrl()), "t");
+      new KelvinClient(new Coordinators(options, REQUEST_TIMEOUT_MILLIS, () -> false))
+          .createUploader("d")
+          .uploadTile("a", new byte[1], "ff", false);
+      assertTrue(statusCount.get() >= 17);
     } finally {
       node.stop(0);
     }
