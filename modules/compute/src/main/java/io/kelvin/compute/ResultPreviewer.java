@@ -25,10 +25,15 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.function.Function;
+import java.util.stream.Gatherers;
 
 /** Samples results for the leader, so that their chunks do not pass through a coordinator. */
 final class ResultPreviewer {
   private static final int MAX_PENDING_COUNT = 8;
+
+  /** Each block of a large result is in another slice, and takes three round trips. */
+  private static final int MAX_CONCURRENT_SLICE_COUNT = 16;
 
   private final ResultDownloader downloader;
   private final Executor worker;
@@ -61,21 +66,23 @@ final class ResultPreviewer {
         new ResultSchema(query, layout, List.of(array), spec.getSnapshotVersion());
     ResultSampler sampler = new ResultSampler(layout, array, request.getStep());
     NavigableSet<Integer> allBlocks = sampler.getBlocks();
-    for (SliceLocation slice : request.getSlicesList()) {
-      Set<Integer> blocks =
-          allBlocks.subSet(slice.getFirstBlock(), slice.getFirstBlock() + slice.getBlockCount());
-      if (blocks.isEmpty()) {
-        continue;
-      }
-      BlobId blob = BlobMessages.createPackId(request.getShape().getPlanHash(), slice.getSlice());
-      PackReader reader = downloader.createReader(blob, slice.getAddressesList());
-      SlicePackIndex index = reader.readIndex().join().contents();
-      for (int block : blocks) {
-        index
-            .findEntry(schema.getChunkKey(0, block))
-            .ifPresent(entry -> sampler.addChunk(block, readValue(reader, entry)));
-      }
-    }
+    Function<SliceLocation, SliceLocation> sampleSlice =
+        slice -> {
+          BlobId blob =
+              BlobMessages.createPackId(request.getShape().getPlanHash(), slice.getSlice());
+          PackReader reader = downloader.createReader(blob, slice.getAddressesList());
+          SlicePackIndex index = reader.readIndex().join().contents();
+          for (int block : selectBlocks(allBlocks, slice)) {
+            index
+                .findEntry(schema.getChunkKey(0, block))
+                .ifPresent(entry -> addChunk(sampler, block, reader, entry));
+          }
+          return slice;
+        };
+    request.getSlicesList().stream()
+        .filter(slice -> !selectBlocks(allBlocks, slice).isEmpty())
+        .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_SLICE_COUNT, sampleSlice))
+        .forEach(_ -> {});
     return PreviewResultResponse.newBuilder()
         .setWidth(sampler.getWidth())
         .setHeight(sampler.getHeight())
@@ -83,11 +90,19 @@ final class ResultPreviewer {
         .build();
   }
 
-  private static byte[] readValue(PackReader reader, SlicePackIndex.Entry entry) {
+  private static Set<Integer> selectBlocks(NavigableSet<Integer> blocks, SliceLocation slice) {
+    return blocks.subSet(slice.getFirstBlock(), slice.getFirstBlock() + slice.getBlockCount());
+  }
+
+  /** Only one chunk at a time is outside the downloader's budget. */
+  private static void addChunk(
+      ResultSampler sampler, int block, PackReader reader, SlicePackIndex.Entry entry) {
     try (Payload value = reader.readValues(List.of(entry)).join()) {
-      byte[] bytes = new byte[value.getLength()];
-      value.getBuffer().get(bytes);
-      return bytes;
+      synchronized (sampler) {
+        byte[] bytes = new byte[value.getLength()];
+        value.getBuffer().get(bytes);
+        sampler.addChunk(block, bytes);
+      }
     }
   }
 }

@@ -1,7 +1,11 @@
 package io.kelvin.export;
 
+import java.util.regex.Pattern;
+
 /** Builds the XML in which GDAL expects a GeoTIFF's attributes, band descriptions and units. */
 final class GdalMetadata {
+  private static final Pattern CONTROL_CHARACTER = Pattern.compile("[\\p{Cntrl}&&[^\\t\\n\\r]]");
+
   private final StringBuilder xml = new StringBuilder("<GDALMetadata>\n");
   private int bandCount;
 
@@ -37,14 +41,16 @@ final class GdalMetadata {
   /** GDAL unescapes a value once more after it has parsed the XML. */
   private void addItem(String name, String xmlAttributes, Object value) {
     String text = escapeText(escapeText(String.valueOf(value)));
-    xml.append("<Item name=\"%s\"%s>%s</Item>\n".formatted(escapeText(name), xmlAttributes, text));
+    xml.append("<Item name=\"").append(escapeText(name)).append('"').append(xmlAttributes);
+    xml.append('>').append(text).append("</Item>\n");
   }
 
   private static String escapeText(String text) {
-    return text.replace("&", "&amp;")
-        .replace("<", "&lt;")
-        .replace(">", "&gt;")
-        .replace("\"", "&quot;")
-        .replaceAll("[\\p{Cntrl}&&[^\\t\\n\\r]]", " ");
+    String escaped =
+        text.replace("&", "&amp;")
+            .replace("<", "&lt;")
+            .replace(">", "&gt;")
+            .replace("\"", "&quot;");
+    return CONTROL_CHARACTER.matcher(escaped).replaceAll(" ");
   }
 }

@@ -6,6 +6,8 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One array of a result as a BigTIFF of which any range can be computed by itself
@@ -16,53 +18,70 @@ import java.util.function.LongFunction;
  * bands of one tile are adjacent, since they come from the same chunks.
  */
 public final class VirtualGeoTiff {
+  /** Keeps parts of one file, whose encoding takes time in proportion to its bands. */
+  @FunctionalInterface
+  public interface PartCache {
+    /** Returns the part {@code name} from an earlier call, or else from {@code encoder}. */
+    byte[] getPart(String name, Supplier<byte[]> encoder);
+  }
+
   /** A run of {@code count} items of one length, which {@code encoder} returns by index. */
   private record Section(long count, int itemBytes, LongFunction<byte[]> encoder) {
-    static Section wrapBytes(byte[] bytes) {
-      return new Section(1, bytes.length, _ -> bytes);
-    }
-
     long getLength() {
       return count * itemBytes;
     }
   }
 
-  private final GeoTiffLayout layout;
-  private final GridArray array;
+  /** The numbers that determine the offset of every tile. */
+  private record Shape(int tilesPerBand, int bandCount, int tileBytes) {
+    long getTileCount() {
+      return (long) tilesPerBand * bandCount;
+    }
+
+    long getLengthsOffset() {
+      return TiffDirectory.HEADER_BYTES + getTileCount() * Long.BYTES;
+    }
+
+    long getTileOffset(long position) {
+      return getLengthsOffset() + getTileCount() * Long.BYTES + position * tileBytes;
+    }
+  }
+
+  private record Source(GeoTiffLayout layout, GridArray array) {}
+
+  /** The header, a {@link Shape} and the length of the trailer, which can exceed a cache. */
+  private static final int SUMMARY_BYTES = TiffDirectory.HEADER_BYTES + 4 * Integer.BYTES;
+
+  private final ZarrReader reader;
+  private final String arrayName;
   private final List<Section> sections;
+  private @Nullable Source source;
 
   /** Throws INVALID_INPUT if the result lacks the array, or if that needs too many bands. */
-  public VirtualGeoTiff(ZarrReader reader, String arrayName) {
-    ResultView result = ResultView.create(reader, arrayName);
-    layout = new GeoTiffLayout(result);
-    array = result.arrays().getFirst();
-    int tilesPerBand = layout.getTilesPerBand();
-    long tileCount = (long) tilesPerBand * layout.getBandCount();
-    int tileBytes = Zlib.getStoredLength(layout.getTileBytes());
-    long lengthsOffset = TiffDirectory.HEADER_BYTES + tileCount * Long.BYTES;
-    long tilesOffset = lengthsOffset + tileCount * Long.BYTES;
-
-    TiffDirectory directory = layout.createDirectory(/* isBigTiff= */ true);
-    if (tileCount == 1) {
-      directory.addOffsets(GeoTiffLayout.TILE_OFFSETS, new long[] {tilesOffset});
-      directory.addOffsets(GeoTiffLayout.TILE_BYTE_COUNTS, new long[] {tileBytes});
-    } else {
-      directory.addOffsetTable(GeoTiffLayout.TILE_OFFSETS, tileCount, TiffDirectory.HEADER_BYTES);
-      directory.addOffsetTable(GeoTiffLayout.TILE_BYTE_COUNTS, tileCount, lengthsOffset);
-    }
-    TiffDirectory.Encoding encoding = directory.encodeAt(tilesOffset + tileCount * tileBytes);
+  public VirtualGeoTiff(ZarrReader reader, String arrayName, PartCache cache) {
+    this.reader = reader;
+    this.arrayName = arrayName;
+    ByteBuffer summary = ByteBuffer.wrap(cache.getPart("summary", this::encodeSummary));
+    byte[] header = new byte[TiffDirectory.HEADER_BYTES];
+    summary.get(header);
+    Shape shape = new Shape(summary.getInt(), summary.getInt(), summary.getInt());
+    int trailerLength = summary.getInt();
+    long tileCount = shape.getTileCount();
     LongFunction<byte[]> encodeOffset =
         index -> {
-          long position = index % tilesPerBand * layout.getBandCount() + index / tilesPerBand;
-          return encodeLong(tilesOffset + position * tileBytes);
+          long position = index % shape.tilesPerBand * shape.bandCount + index / shape.tilesPerBand;
+          return encodeLong(shape.getTileOffset(position));
         };
     sections =
         List.of(
-            Section.wrapBytes(encoding.header()),
+            new Section(1, header.length, _ -> header),
             new Section(tileCount, Long.BYTES, encodeOffset),
-            new Section(tileCount, Long.BYTES, _ -> encodeLong(tileBytes)),
-            new Section(tileCount, tileBytes, this::encodeTile),
-            Section.wrapBytes(encoding.trailer()));
+            new Section(tileCount, Long.BYTES, _ -> encodeLong(shape.tileBytes)),
+            new Section(tileCount, shape.tileBytes, this::encodeTile),
+            new Section(
+                1,
+                trailerLength,
+                _ -> cache.getPart("trailer", () -> encodeDirectory(shape).trailer())));
   }
 
   public long getLength() {
@@ -89,7 +108,47 @@ public final class VirtualGeoTiff {
     return bytes.array();
   }
 
+  private Source getSource() {
+    if (source == null) {
+      ResultView result = ResultView.create(reader, arrayName);
+      source = new Source(new GeoTiffLayout(result), result.arrays().getFirst());
+    }
+    return source;
+  }
+
+  private byte[] encodeSummary() {
+    GeoTiffLayout layout = getSource().layout();
+    Shape shape =
+        new Shape(
+            layout.getTilesPerBand(),
+            layout.getBandCount(),
+            Zlib.getStoredLength(layout.getTileBytes()));
+    TiffDirectory.Encoding encoding = encodeDirectory(shape);
+    return ByteBuffer.allocate(SUMMARY_BYTES)
+        .put(encoding.header())
+        .putInt(shape.tilesPerBand)
+        .putInt(shape.bandCount)
+        .putInt(shape.tileBytes)
+        .putInt(encoding.trailer().length)
+        .array();
+  }
+
+  private TiffDirectory.Encoding encodeDirectory(Shape shape) {
+    TiffDirectory directory = getSource().layout().createDirectory(/* isBigTiff= */ true);
+    long tileCount = shape.getTileCount();
+    if (tileCount == 1) {
+      directory.addOffsets(GeoTiffLayout.TILE_OFFSETS, new long[] {shape.getTileOffset(0)});
+      directory.addOffsets(GeoTiffLayout.TILE_BYTE_COUNTS, new long[] {shape.tileBytes});
+    } else {
+      directory.addOffsetTable(GeoTiffLayout.TILE_OFFSETS, tileCount, TiffDirectory.HEADER_BYTES);
+      directory.addOffsetTable(GeoTiffLayout.TILE_BYTE_COUNTS, tileCount, shape.getLengthsOffset());
+    }
+    return directory.encodeAt(shape.getTileOffset(tileCount));
+  }
+
   private byte[] encodeTile(long position) {
+    GeoTiffLayout layout = getSource().layout();
+    GridArray array = getSource().array();
     int band = (int) (position % layout.getBandCount());
     Window window =
         layout.createWindow(

@@ -24,7 +24,9 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -50,8 +52,14 @@ final class GeoTiffRoute {
   private final ResponseBudget responses;
   private final ByteBudget conversionPermits;
 
-  /** Decoded chunks: neighbouring tiles share them, and so do the bands of one tile. */
+  /**
+   * Decoded chunks: neighbouring tiles share them, and so do the bands of one tile. Also the files'
+   * headers and directories.
+   */
   private final Cache<ChunkKey, byte[]> chunks;
+
+  private final Map<ChunkKey, CompletableFuture<byte[]>> runningEncodings =
+      new ConcurrentHashMap<>();
 
   GeoTiffRoute(Forwarder forwarder, ResponseBudget responses, CoordinatorMemory memory) {
     this.forwarder = forwarder;
@@ -170,7 +178,34 @@ final class GeoTiffRoute {
             "the result has no file %s; its files are %s"
                 .formatted(Json.describe(fileName), String.join(", ", fileNames)));
       }
-      return new VirtualGeoTiff(reader, reader.getArrayNames().get(fileNames.indexOf(fileName)));
+      return new VirtualGeoTiff(
+          reader,
+          reader.getArrayNames().get(fileNames.indexOf(fileName)),
+          (name, encoder) -> getCachedPart(fileName + "#" + name, encoder));
+    }
+
+    /** The encoder reads chunks, so it must not run within an operation of the cache. */
+    private byte[] getCachedPart(String key, Supplier<byte[]> encoder) {
+      ChunkKey cacheKey = new ChunkKey(path, metadataEtag, key);
+      byte[] part = chunks.getIfPresent(cacheKey);
+      if (part != null) {
+        return part;
+      }
+      CompletableFuture<byte[]> encoding = new CompletableFuture<>();
+      CompletableFuture<byte[]> earlier = runningEncodings.putIfAbsent(cacheKey, encoding);
+      if (earlier != null) {
+        // The earlier request can fail for a reason of its own client.
+        return earlier.handle((bytes, _) -> Optional.ofNullable(bytes)).join().orElseGet(encoder);
+      }
+      try {
+        part = encoder.get();
+        chunks.put(cacheKey, part);
+        encoding.complete(part);
+        return part;
+      } finally {
+        runningEncodings.remove(cacheKey);
+        encoding.cancel(false);
+      }
     }
 
     @Override
