@@ -95,6 +95,7 @@ One file per design decision, with every option, its numbers and the wrong guess
 - [Which map projections to trust](map-projections.md)
 - [The speed of ingest](ingest-speed.md)
 - [Acknowledging a repeated upload](repeated-uploads.md)
+- [Uploads over a saturated storage link](saturated-storage-link.md)
 - [Skipping unchanged sources](unchanged-sources.md)
 - [Scenes of several files](scenes.md)
 

@@ -28,7 +28,7 @@ Each case ran once, on two storage nodes and compute nodes of 128 MiB. The host 
 | Syncs, 4 MiB/s | 3 | 3 of 32 tiles of 8 MB | Not run | All succeeded in 296 s, and left 117 files on a node |
 | Writes, 12 MiB/s | 1 | 14 of 96 tiles of 1 MB | With admission alone, at 8 MiB/s, the compute node exited | All succeeded in 172 s |
 
-## A saturated link (partly fixed)
+## A saturated link
 
 - **How it showed.** In virtual time, 12 of 24 writes of 4 MiB timed out on a link of 2 MiB/s.
 - **Cause.** The disk is idle, so admissions expired after 5 s, and ever more tiles shared the link.
@@ -48,9 +48,8 @@ Simultaneous HTTP uploads through two compute nodes, with `tbf` on the link into
 against 10 of them in 300 s. It did not help with many senders, and caused [K467](bug-K467-uploads-stay-on-slow-link.md), [K468](bug-K468-large-tiles-starve-later-upload.md) and
 [K469](bug-K469-limiter-reduces-write-concurrency.md); the repair of K467 caused [K513](bug-K513-third-replica-aborted.md) and [K515](bug-K515-write-moves-to-unreachable-node.md). It is undone.
 
-**Open.** If the link needs over 20 s for eight tiles, as in the last row, pieces still time out and are sent again.
-`writersOfLargeTilesWaitForASaturatedLink` is expected to fail. The guarantees say "No query, download or ingest fails under the tolerated faults below"
-and "No time limit is promised". Overload is not among those faults, so this breaks no promise.
+**Later fix.** Where the link needed over 20 s for eight tiles, as in the last row, pieces still timed out. A tile without another node to go to now waits while the link advances; see
+[the decision](../saturated-storage-link.md). `WriteAdmissionTest.writersOfLargeTilesWaitForASaturatedLink`, the three tests after it and `UploadRelayTest` show it.
 
 ## 200 uploaders
 

@@ -170,3 +170,59 @@ def test_narrow_screen_shows_the_remaining_time(deployment: Deployment, browser:
     wait_for_text(browser, "#query-facts", r"Remaining\s+about 3 min")
     script = "return [...document.querySelectorAll('#lists td')].map((cell) => cell.getBoundingClientRect().right)"
     assert max(browser.execute_script(script)) <= 390
+
+
+def set_screen_size(browser: webdriver.Chrome, width: int, height: int) -> None:
+    metrics = {"width": width, "height": height, "deviceScaleFactor": 1, "mobile": width < 640}
+    browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", metrics)
+
+
+def test_tapped_query_is_scrolled_into_view(deployment: Deployment, browser: webdriver.Chrome) -> None:
+    older_id, _ = run_small_query(deployment), run_small_query(deployment)
+    set_screen_size(browser, 390, 600)
+    open_page(browser, deployment)
+    browser.find_element(By.LINK_TEXT, older_id).click()
+    wait_for_text(browser, "#query-title", older_id)
+    script = "return document.querySelector('#query-title').getBoundingClientRect().bottom <= innerHeight"
+    assert browser.execute_script(script)
+
+
+def test_long_user_name_leaves_the_progress_visible(deployment: Deployment, browser: webdriver.Chrome) -> None:
+    script = """for (const query of body.queries ?? []) {
+            Object.assign(query, {user: "w".repeat(26), state: "running", progress: 0.25, remaining_seconds: 150});
+        }"""
+    set_screen_size(browser, 1366, 768)
+    open_page(browser, deployment, run_small_query(deployment), script)
+    wait_for_text(browser, "#queries", "25%, about 3 min left")
+    script = "const list = document.querySelector('#queries').parentElement; return list.scrollWidth - list.clientWidth"
+    assert browser.execute_script(script) == 0
+
+
+def test_running_time_is_independent_of_the_browser_clock(deployment: Deployment, browser: webdriver.Chrome) -> None:
+    source = "const getTime = Date.now; Date.now = () => getTime() + 86_400_000;"
+    browser.execute_cdp_cmd("Page.addScriptToEvaluateOnNewDocument", {"source": source})
+    script = """if (body.query) Object.assign(body, {state: "running", ended_at: null});"""
+    open_page(browser, deployment, run_small_query(deployment), script)
+    wait_for_text(browser, "#query-facts", r"Time\s+\d")
+    assert re.search(r"Time\s+[\d.]{1,4} m?s", get_text(browser, "#query-facts"))
+
+
+def test_maintenance_and_placement_are_shown(deployment: Deployment, browser: webdriver.Chrome) -> None:
+    script = """if (path === "v1/cluster") body.nodes.at(-1).maintenance_seconds = 600;"""
+    open_page(browser, deployment, run_small_query(deployment), script)
+    assert re.search(r"live\s+maintenance", get_text(browser, "#nodes"))
+    wait_for_text(browser, "#plan", "chosen")
+    assert re.search(r"chosen\s+\w+\s+(slices|regions)\s", get_text(browser, "#plan"))
+
+
+def test_coordinator_without_a_leader_is_not_called_silent(deployment: Deployment, browser: webdriver.Chrome) -> None:
+    script = """if (path === "v1/cluster" && window.messages) {
+            await new Promise((resolve) => setTimeout(resolve, 3000));
+            return Response.json({error: {message: "cannot reach a leader"}}, {status: 503});
+        }"""
+    open_page(browser, deployment, edit_script=script)
+    browser.execute_script("""window.messages = [];
+        const error = document.querySelector("#error");
+        new MutationObserver(() => messages.push(error.textContent)).observe(error, {childList: true});""")
+    wait_for_text(browser, "#error", "cannot reach a leader")
+    assert "coordinator does not respond" not in " ".join(browser.execute_script("return window.messages"))

@@ -60,7 +60,8 @@ public final class ComputeNode {
   static void startServices(NodeRuntime runtime, BooleanSupplier isWarmingUp) {
     NodeConfig config = runtime.getConfig();
     BlobService blobs = BlobService.start(runtime);
-    HttpRouter router = createDataRouter(runtime, blobs);
+    StorageProbe storageProbe = new StorageProbe(runtime.getTransport(), runtime.getLoop());
+    HttpRouter router = createDataRouter(runtime, blobs, storageProbe);
     runtime.startHttpServer(router);
     EventLoop loop = runtime.createEventLoop("query");
     SplittableRandom random = new SplittableRandom(runtime.getInfo().getIncarnation());
@@ -81,7 +82,6 @@ public final class ComputeNode {
             new MemoryBudget(config.memoryBudgetBytes()),
             executor.getMemoryLender(),
             runtime.createThreadPool("compaction", config.coreCount()));
-    StorageProbe storageProbe = new StorageProbe(runtime.getTransport(), loop);
     BandwidthProbe bandwidthProbe = new BandwidthProbe(runtime.getTransport(), loop);
     LocalHost host =
         new LocalHost(runtime.createThreadPool("cpu-probe", 1), config.hasLoopbackHost());
@@ -184,7 +184,8 @@ public final class ComputeNode {
         maxBytes);
   }
 
-  private static HttpRouter createDataRouter(NodeRuntime runtime, BlobService blobs) {
+  private static HttpRouter createDataRouter(
+      NodeRuntime runtime, BlobService blobs, StorageProbe storageProbe) {
     NodeConfig config = runtime.getConfig();
     long relayBytes = Math.min(MAX_RELAY_BYTES, config.memoryBudgetBytes() / RELAY_MEMORY_DIVISOR);
     ResultDownloader downloader =
@@ -198,7 +199,8 @@ public final class ComputeNode {
         .getTransport()
         .register(
             DriverMethods.READ_CHUNK, runtime.getLoop(), new ChunkService(downloader)::readChunk);
-    TileUploader uploader = new TileUploader(blobs.getContext(), relayBytes);
+    TileUploader uploader =
+        new TileUploader(blobs.getContext(), relayBytes, storageProbe::isStorageUnreachable);
     runtime
         .getTransport()
         .register(

@@ -71,17 +71,22 @@ record DataRoutes(
   private CompletableFuture<HttpResponse> getUploadStatus(HttpRequest request) {
     Ticket ticket = urls.readUploadTicket(request);
     String requestId = request.getRequiredParameter("request_id");
-    String reason =
+    Optional<String> reason = uploader.findWaitReason(ticket.tokenId(), requestId);
+    if (reason.isPresent()) {
+      return CompletableFuture.completedFuture(
+          HttpResponse.json(200, Json.createObject("wait_reason", reason.get())));
+    }
+    long progressCount =
         uploader
-            .findWaitReason(ticket.tokenId(), requestId)
+            .findProgressCount(ticket.tokenId(), requestId)
             .orElseThrow(
                 () ->
                     new KelvinException(
                         ErrorCode.NOT_FOUND,
-                        "no upload with request_id %s is in the duplicate check on this node"
+                        "no upload with request_id %s is being stored or checked on this node"
                             .formatted(Json.describe(requestId))));
     return CompletableFuture.completedFuture(
-        HttpResponse.json(200, Json.createObject("wait_reason", reason)));
+        HttpResponse.json(200, Json.createObject("progress_count", progressCount)));
   }
 
   private CompletableFuture<HttpResponse> downloadResult(HttpRequest request) {

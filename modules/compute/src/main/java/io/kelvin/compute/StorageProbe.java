@@ -18,14 +18,14 @@ public final class StorageProbe {
   private long nextRoundMillis = Long.MIN_VALUE;
   private int pendingCount;
   private boolean hasRoundPassed;
-  private boolean isStorageUnreachable;
+  private volatile boolean isStorageUnreachable;
 
   public StorageProbe(Transport transport, EventLoop loop) {
     prober = new PeerProber(transport, loop);
     this.loop = loop;
   }
 
-  /** Returns whether every ping of the latest round has failed. */
+  /** Returns whether every ping of the latest round has failed. Thread-safe. */
   public boolean isStorageUnreachable() {
     return isStorageUnreachable;
   }

@@ -12,6 +12,7 @@ import io.kelvin.protocol.LeaderMethods;
 import io.kelvin.protocol.PeerProber;
 import io.kelvin.protocol.Separation;
 import io.kelvin.protocol.StatsMessages;
+import io.kelvin.protocol.WriteFlowControl;
 import io.kelvin.protocol.proto.BlobCopy;
 import io.kelvin.protocol.proto.BlobId;
 import io.kelvin.protocol.proto.CommitUploadRequest;
@@ -19,15 +20,18 @@ import io.kelvin.protocol.proto.Empty;
 import io.kelvin.protocol.proto.NodeInfo;
 import io.kelvin.protocol.proto.PlaceTileRequest;
 import io.kelvin.protocol.proto.PlaceTileResponse;
+import io.kelvin.protocol.proto.RenewUploadRequest;
 import io.kelvin.protocol.proto.TileAcknowledgement;
 import io.kelvin.protocol.proto.TileUpload;
 import io.kelvin.storage.BlobContext;
+import io.kelvin.transport.EventLoop;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 
 /** Places one tile, writes its replicas and commits it, starting again if a target fails. */
@@ -48,6 +52,8 @@ final class TileReplication {
   private static final long PROBE_TIMEOUT_MILLIS = 2000;
 
   private final BlobContext context;
+  private final WriteFlowControl flowControl;
+  private final BooleanSupplier isStorageUnreachable;
   private final TileUpload upload;
   private final TileSpool source;
   private final CompletableFuture<TileIndex> index;
@@ -56,10 +62,14 @@ final class TileReplication {
 
   TileReplication(
       BlobContext context,
+      WriteFlowControl flowControl,
+      BooleanSupplier isStorageUnreachable,
       TileUpload upload,
       TileSpool source,
       CompletableFuture<TileIndex> index) {
     this.context = context;
+    this.flowControl = flowControl;
+    this.isStorageUnreachable = isStorageUnreachable;
     this.upload = upload;
     this.source = source;
     this.index = index;
@@ -113,10 +123,19 @@ final class TileReplication {
     BlobId blob = BlobMessages.createTileId(placement.getBlobId());
     // The timeout grows with each attempt, so that disks that are merely slow succeed.
     long timeoutMillis = PIECE_TIMEOUT_MILLIS * attempt;
+    // Elsewhere, the timeouts of its pieces move a tile from a slow node to another one.
+    boolean awaitsSlowLink =
+        placement.getHasNoSpareNode() || attempt > MAX_SEPARATION_ATTEMPT_COUNT;
     CompletableFuture<List<BlobCopy>> copies = index.thenApply(_ -> new ArrayList<>());
     for (NodeInfo target : placement.getTargetsList()) {
       CompletableFuture<BlobCopy> copy =
-          BlobWriter.write(context.transport(), target.getAddress(), blob, source, timeoutMillis);
+          BlobWriter.write(
+              context.transport(),
+              target.getAddress(),
+              blob,
+              source,
+              timeoutMillis,
+              awaitsSlowLink ? flowControl : null);
       new PeerProber(context.transport(), context.loop())
           .watchCall(
               target.getAddress(), copy, PROBE_INTERVAL_MILLIS, PROBE_TIMEOUT_MILLIS * attempt);
@@ -140,7 +159,35 @@ final class TileReplication {
                 return collected;
               });
     }
+    if (placement.getHasLease()) {
+      scheduleRenewal(placement.getBlobId(), copies);
+    }
     return copies;
+  }
+
+  /** Tells the leader of the upload's progress until {@code writes} are done. */
+  private void scheduleRenewal(long blobId, CompletableFuture<?> writes) {
+    long progressCount = source.getProgressCount();
+    long intervalMillis = LeaderMethods.WRITE_RENEWAL_INTERVAL_MILLIS;
+    // The timer must not retain this upload, whose memory is released when it ends.
+    EventLoop.Timer timer =
+        context
+            .loop()
+            .schedule(
+                intervalMillis,
+                () -> {
+                  if (writes.isDone()) {
+                    return;
+                  }
+                  if (source.getProgressCount() != progressCount) {
+                    RenewUploadRequest renewal =
+                        RenewUploadRequest.newBuilder().setBlobId(blobId).build();
+                    var _ =
+                        context.leader().call(LeaderMethods.RENEW_UPLOAD, renewal, intervalMillis);
+                  }
+                  scheduleRenewal(blobId, writes);
+                });
+    writes.whenComplete((_, _) -> timer.cancel());
   }
 
   /** Fails {@code copy} once the node reports that its disk completes no write. */
@@ -167,6 +214,10 @@ final class TileReplication {
 
   private CompletableFuture<Outcome> commitOrRetry(
       PlaceTileResponse placement, List<BlobCopy> copies, int attempt) {
+    if (copies.isEmpty() && isStorageUnreachable.getAsBoolean()) {
+      // Further attempts would keep the client from moving to another compute node.
+      throw createExhaustedError();
+    }
     if (copies.size() < MIN_COPY_COUNT
         || (attempt <= MAX_SEPARATION_ATTEMPT_COUNT && hasLostSeparation(placement, copies))) {
       return retry(attempt);

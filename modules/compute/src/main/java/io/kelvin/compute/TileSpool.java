@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.zip.CRC32C;
 
 /**
@@ -30,6 +31,7 @@ final class TileSpool implements BlobWriter.Source, AutoCloseable {
   private final CRC32C checksum = new CRC32C();
   private final CompletableFuture<TileIndex> index = new CompletableFuture<>();
   private final List<Waiter> waiters = new ArrayList<>();
+  private final AtomicLong progressCount = new AtomicLong();
   private long receivedLength;
   private volatile long positionHash;
   private volatile List<Integer> sketchKeys = List.of();
@@ -57,6 +59,16 @@ final class TileSpool implements BlobWriter.Source, AutoCloseable {
   /** Requires that the tile has been received. */
   List<Integer> getSketchKeys() {
     return sketchKeys;
+  }
+
+  /** Returns a number that grows whenever the body, or the write of a replica, advances. */
+  long getProgressCount() {
+    return progressCount.get();
+  }
+
+  @Override
+  public void recordProgress() {
+    progressCount.incrementAndGet();
   }
 
   @Override
@@ -117,6 +129,7 @@ final class TileSpool implements BlobWriter.Source, AutoCloseable {
         receivedLength = end;
       }
     }
+    recordProgress();
     wakeWaiters();
     readBody();
   }

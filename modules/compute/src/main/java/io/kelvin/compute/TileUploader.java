@@ -6,12 +6,15 @@ import io.kelvin.core.TileMetadata;
 import io.kelvin.core.UploadBacklog;
 import io.kelvin.format.TileIndex;
 import io.kelvin.protocol.UploadReplies;
+import io.kelvin.protocol.WriteFlowControl;
 import io.kelvin.protocol.proto.TileAcknowledgement;
 import io.kelvin.protocol.proto.TileUpload;
 import io.kelvin.storage.BlobContext;
 import io.kelvin.transport.ByteBudget;
 import io.kelvin.transport.PayloadSource;
+import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -40,6 +43,9 @@ public final class TileUploader {
   private final BlobContext context;
   private final ByteBudget budget;
   private final TileComparer comparer;
+  private final WriteFlowControl flowControl;
+  private final BooleanSupplier isStorageUnreachable;
+  private final Map<TileSpool, TileUpload> uploadsBySpool = new ConcurrentHashMap<>();
   private final Set<UploadDecision> decisions = ConcurrentHashMap.newKeySet();
 
   /** An upload that exceeds the budget runs alone, in the heap's margin. */
@@ -50,8 +56,14 @@ public final class TileUploader {
   /** What a new upload takes of the budget, which thereby also enforces the leader's limit. */
   private volatile long bytesPerUpload = BYTES_PER_UPLOAD;
 
-  /** Creates an uploader that runs as many uploads at once as {@code memoryBytes} allows. */
-  public TileUploader(BlobContext context, long memoryBytes) {
+  /**
+   * Creates an uploader that runs as many uploads at once as {@code memoryBytes} allows.
+   *
+   * @param isStorageUnreachable the verdict of this node's {@link StorageProbe}
+   */
+  public TileUploader(BlobContext context, long memoryBytes, BooleanSupplier isStorageUnreachable) {
+    this.isStorageUnreachable = isStorageUnreachable;
+    flowControl = new WriteFlowControl(context.transport(), context.loop());
     this.context = context;
     this.memoryBytes = memoryBytes;
     budget = new ByteBudget(memoryBytes);
@@ -99,6 +111,15 @@ public final class TileUploader {
         .filter(decision -> decision.getUpload().getRequestId().equals(requestId))
         .map(UploadDecision::getWaitReason)
         .findAny();
+  }
+
+  /** Returns a number that grows with the upload {@code requestId}, if its copies are written. */
+  OptionalLong findProgressCount(long tokenId, String requestId) {
+    return uploadsBySpool.entrySet().stream()
+        .filter(entry -> entry.getValue().getTokenId() == tokenId)
+        .filter(entry -> entry.getValue().getRequestId().equals(requestId))
+        .mapToLong(entry -> entry.getKey().getProgressCount())
+        .reduce(Long::sum);
   }
 
   private Stream<UploadDecision> listDecisions(long tokenId) {
@@ -202,10 +223,12 @@ public final class TileUploader {
     CompletableFuture<TileIndex> index =
         spool.receive().exceptionallyCompose(TileUploader::failSpool);
     CompletableFuture<TileReplication.Outcome> replication =
-        new TileReplication(context, upload, spool, index).run();
+        new TileReplication(context, flowControl, isStorageUnreachable, upload, spool, index).run();
+    uploadsBySpool.put(spool, upload);
     // Even an early answer waits for the body, since most clients read no response until then.
     return index
         .thenCompose(_ -> replication)
+        .whenComplete((_, _) -> uploadsBySpool.remove(spool))
         .whenCompleteAsync((_, _) -> spool.close(), context.tileExecutor());
   }
 

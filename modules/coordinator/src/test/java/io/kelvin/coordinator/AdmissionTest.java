@@ -162,6 +162,18 @@ class AdmissionTest {
   }
 
   @Test
+  void queriesBeyondTheirUsersLimitHaveDistinctPositions() {
+    admission.setMaxRunningCounts(_ -> 1);
+    LongStream.rangeClosed(1, 4)
+        .forEach(id -> reserve(createRequest(id, 0, CAPACITY / 8, 40), "a"));
+    assertEquals(
+        List.of(1, 2, 3),
+        LongStream.rangeClosed(2, 4)
+            .mapToObj(id -> admission.getQueueStatus(id).position())
+            .toList());
+  }
+
+  @Test
   void secondUserDoesNotWaitForTheBurstOfTheFirst() {
     LongStream.rangeClosed(1, 10).forEach(id -> reserve(createRequest(id, 0, CAPACITY, 40), "a"));
     loop.runFor(500);

@@ -44,6 +44,21 @@ class ConcurrentUploadTest {
   }
 
   @Test
+  void duplicateCheckOutlastsTheUploadTimeoutWhileItIsRenewed() {
+    CommitUploadRequest.Builder grid = startPendingUpload();
+    CommitUploadRequest.Builder silent = prepareCommit("silent");
+    long timeoutMillis = cluster.getLeader().term().getOptions().uploadTimeoutMillis();
+    for (long millis = 0; millis < timeoutMillis + 30_000; millis += 1_000) {
+      renewUpload(grid, /* isAbandoned= */ false);
+      cluster.loop.runFor(1_000);
+    }
+    assertEquals(2, sendCommit(grid).getVersion());
+    cluster.loop.runFor(20_000);
+    assertTrue(
+        cluster.getLeader().term().getCatalog().getCollectionWatermark() > silent.getBlobId());
+  }
+
+  @Test
   void duplicateOfAPendingUploadAwaitsItsOutcome() {
     CommitUploadRequest.Builder grid = startPendingUpload();
     CommitUploadRequest.Builder subset = startAwaitingUpload(prepareCommit("grid-subset"));

@@ -2,6 +2,7 @@ package io.kelvin.coordinator;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -22,6 +23,7 @@ import io.kelvin.protocol.proto.BlobId;
 import io.kelvin.protocol.proto.Command;
 import io.kelvin.protocol.proto.ReadChunkResponse;
 import io.kelvin.protocol.proto.RecoverSliceRequest;
+import io.kelvin.protocol.proto.ReportProgressRequest;
 import io.kelvin.protocol.proto.SliceResult;
 import io.kelvin.protocol.proto.StartDeletion;
 import io.kelvin.protocol.proto.TileRecord;
@@ -111,6 +113,59 @@ class HttpApiTest {
     setToken(ADMIN_TOKEN);
     getJson(404, "GET", "/v1/unknown", "");
     getJson(405, "PUT", "/v1/queries", "");
+  }
+
+  @Test
+  void queuePositionsAreThoseOfTheCluster() {
+    cluster.computeNodes.forEach(node -> node.areDriversStalled = true);
+    cluster.await(submitQuery().reserveMemory());
+    List<TestQuery> queries = List.of(submitQuery(), submitQuery(), submitQuery(), submitQuery());
+    // Two nodes each have a first plan in their queue, and the last query waits for accumulators.
+    for (int index = 0; index < 3; index++) {
+      ReportProgressRequest.Builder report =
+          ReportProgressRequest.newBuilder()
+              .setQueryId(queries.get(index).id)
+              .setEpoch(1)
+              .setPlanQueuePosition(1 + index / 2);
+      cluster.await(cluster.callLeader(LeaderMethods.REPORT_PROGRESS, report.build()));
+    }
+    var _ = queries.getLast().reserveMemory();
+    cluster.loop.runFor(100);
+    assertEquals(
+        List.of(2L, 3L, 4L, 1L),
+        queries.stream()
+            .map(query -> Json.getLong(getJson(200, "GET", getPath(query), ""), "queue_position"))
+            .toList());
+    assertEquals(
+        List.of(1L, 4L, 3L, 2L),
+        Json.getList(getJson(200, "GET", "/v1/queries?state=queued", ""), "queries").stream()
+            .map(query -> Json.getLong(Json.asObject(query, "queries"), "queue_position"))
+            .toList());
+  }
+
+  @Test
+  void statusOfANewLeaderAwaitsTheFirstHeartbeats() {
+    cluster.storageNodes.forEach(node -> node.heartbeatDelayMillis = 300);
+    cluster.loop.runFor(1_000);
+    cluster.electLeader(2);
+    Map<String, Object> status = getJson(200, "GET", "/v1/cluster", "");
+    assertEquals(0, Json.getLong(status, "under_replicated_tile_count"));
+    for (Object node : Json.getList(status, "nodes")) {
+      assertNotEquals("starting", Json.asObject(node, "nodes").get("state"), status.toString());
+    }
+  }
+
+  @Test
+  void defectsOfASegmentCountItsTiles() throws IOException {
+    replaceClusterWithLatestLevel();
+    cluster.swapTiles();
+    cluster.ingestTiles(1);
+    cluster.loop.runFor(30_000);
+    cluster.storageNodes.forEach(FakeNode::kill);
+    cluster.loop.runFor(30_000);
+    Map<String, Object> status = getJson(200, "GET", "/v1/cluster", "");
+    assertEquals(4, Json.getLong(status, "under_replicated_tile_count"));
+    assertEquals(4, Json.getLong(status, "unavailable_tile_count"));
   }
 
   @Test

@@ -100,12 +100,30 @@ final class Explanation {
     }
     return String.format(
         Locale.ROOT,
-        "The fastest candidate, %s on %d %s, would save %.0f%% of the time, but it %s.",
+        "The fastest candidate, %s on %d %s%s, would save %.0f%% of the time, but it %s.",
         fastest.strategy().getWireName(),
         fastest.nodeCount(),
         fastest.nodeCount() == 1 ? "node" : "nodes",
+        describeDifference(fastest, chosen),
         Math.ceil(100 * savedSeconds / chosen.prediction().seconds()),
         String.join(", and ", listDrawbacks(search, fastest, chosen)));
+  }
+
+  /** Returns what tells {@code other} from {@code chosen} if its strategy and node count do not. */
+  private static String describeDifference(Plan other, Plan chosen) {
+    if (other.strategy() != chosen.strategy() || other.nodeCount() != chosen.nodeCount()) {
+      return "";
+    }
+    if ((other.placement() == null) != (chosen.placement() == null)) {
+      return " placed by " + getPlacementName(other);
+    }
+    return other.groupCount() == chosen.groupCount()
+        ? " with other parameters"
+        : " in " + other.groupCount() + " groups";
+  }
+
+  private static String getPlacementName(Plan plan) {
+    return plan.placement() == null ? "slices" : "regions";
   }
 
   /** Returns the terms of the score in which {@code rejected} is worse than {@code chosen}. */
@@ -136,7 +154,7 @@ final class Explanation {
         "group_count",
         plan.groupCount(),
         "placement",
-        plan.placement() == null ? "slices" : "regions");
+        getPlacementName(plan));
   }
 
   private Map<String, Object> describePrediction(Plan plan) {

@@ -11,6 +11,7 @@ import static io.kelvin.planner.Fixtures.createSpec;
 import static io.kelvin.planner.Fixtures.drawUniformBoxes;
 import static io.kelvin.planner.Fixtures.planQuery;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -281,6 +282,28 @@ class PlannerTest {
       }
     }
     assertTrue(rejectionCount > 0);
+  }
+
+  @Test
+  void reasonTellsTheRejectedCandidateFromTheChosenPlan() {
+    int placementCount = 0;
+    for (int tileCount : List.of(2, 8, 50, 300, 2_000)) {
+      for (double resolution : List.of(1.0, 0.25, 0.05)) {
+        for (int nodeCount : List.of(2, 3, 4)) {
+          Map<String, Object> plan =
+              planQuery(
+                      createGlobalSpec(resolution, ""),
+                      createSections(tileCount, drawUniformBoxes()),
+                      createCluster(nodeCount, 2048 * MIB))
+                  .explainWithForcedStrategies();
+          String reason = Json.getString(plan, "choice_reason");
+          String chosen = "%s on %s nodes?".formatted(plan.get("strategy"), plan.get("node_count"));
+          assertFalse(reason.matches("The fastest candidate, " + chosen + ", would .*"), reason);
+          placementCount += reason.contains(" placed by slices") ? 1 : 0;
+        }
+      }
+    }
+    assertTrue(placementCount > 0);
   }
 
   @Test

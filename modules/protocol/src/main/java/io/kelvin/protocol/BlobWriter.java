@@ -29,6 +29,9 @@ public final class BlobWriter {
     /** Returns the CRC32C of the whole blob; called after the last bytes have been read. */
     int getChecksum();
 
+    /** Is called on any thread whenever the write, or the queue in which it waits, advances. */
+    default void recordProgress() {}
+
     /** Returns PutBlobRequest.uses_rewrite_reserve. */
     default boolean usesRewriteReserve() {
       return false;
@@ -52,6 +55,7 @@ public final class BlobWriter {
   private final BlobId blob;
   private final Source source;
   private final long timeoutMillis;
+  private final @Nullable WriteFlowControl flowControl;
   private final CompletableFuture<BlobCopy> result = new CompletableFuture<>();
   private final AtomicLong nextOffset = new AtomicLong();
   private final AtomicInteger openSlotCount = new AtomicInteger(WINDOW_SIZE);
@@ -60,7 +64,13 @@ public final class BlobWriter {
   private volatile @Nullable BlobCopy completedCopy;
 
   private BlobWriter(
-      Transport transport, String address, BlobId blob, Source source, long timeoutMillis) {
+      Transport transport,
+      String address,
+      BlobId blob,
+      Source source,
+      long timeoutMillis,
+      @Nullable WriteFlowControl flowControl) {
+    this.flowControl = flowControl;
     this.transport = transport;
     this.address = address;
     this.blob = blob;
@@ -74,7 +84,22 @@ public final class BlobWriter {
    */
   public static CompletableFuture<BlobCopy> write(
       Transport transport, String address, BlobId blob, Source source, long timeoutMillis) {
-    BlobWriter writer = new BlobWriter(transport, address, blob, source, timeoutMillis);
+    return write(transport, address, blob, source, timeoutMillis, null);
+  }
+
+  /** With {@code flowControl}, the write does not time out while the link to the node advances. */
+  public static CompletableFuture<BlobCopy> write(
+      Transport transport,
+      String address,
+      BlobId blob,
+      Source source,
+      long timeoutMillis,
+      @Nullable WriteFlowControl flowControl) {
+    BlobWriter writer =
+        new BlobWriter(transport, address, blob, source, timeoutMillis, flowControl);
+    if (flowControl != null) {
+      writer.result.whenComplete((_, _) -> flowControl.removeWrite(address, writer));
+    }
     if (blob.getKind() == BlobKind.BLOB_KIND_TILE && source.getLength() > MAX_UNADMITTED_LENGTH) {
       // An admission reserves capacity for the first window, so that must be ready to be sent.
       source
@@ -119,18 +144,36 @@ public final class BlobWriter {
     AdmitBlobRequest request =
         AdmitBlobRequest.newBuilder().setBlob(blob).setTotalLength(source.getLength()).build();
     long holdMillis = BlobMethods.ADMISSION_HOLD_MILLIS;
-    transport
-        .call(address, BlobMethods.ADMIT_BLOB, request, holdMillis + timeoutMillis)
+    awaitStart()
+        .thenCompose(
+            _ ->
+                transport.call(
+                    address, BlobMethods.ADMIT_BLOB, request, holdMillis + timeoutMillis))
         .thenAccept(
             response -> {
               if (response.getIsAdmitted()) {
                 sendFirstWindow();
               } else {
                 long count = response.getWrittenPieceCount();
+                if (pieceCount >= 0 && count != pieceCount) {
+                  source.recordProgress();
+                }
                 requestAdmission(count, holdMillis + (count == pieceCount ? stalledMillis : 0));
               }
             })
         .exceptionally(this::failResult);
+  }
+
+  private CompletableFuture<Void> awaitStart() {
+    if (flowControl == null) {
+      return CompletableFuture.completedFuture(null);
+    }
+    CompletableFuture<Void> start = flowControl.awaitStart(address, this, blob.getId(), source);
+    // Another thread can have ended the write in the meantime.
+    if (result.isDone()) {
+      flowControl.removeWrite(address, this);
+    }
+    return start;
   }
 
   private @Nullable Void failResult(Throwable failure) {
@@ -162,6 +205,7 @@ public final class BlobWriter {
                 return;
               }
               response.payload().close();
+              source.recordProgress();
               if (response.message().getIsComplete()) {
                 completedCopy = response.message().getCopy();
               }
@@ -191,14 +235,16 @@ public final class BlobWriter {
       request.setChecksum(source.getChecksum());
     }
     boolean isInLastWindow = totalLength - offset <= WINDOW_LENGTH;
-    return transport.exchange(
-        address,
-        BlobMethods.PUT_BLOB,
-        new Envelope<>(request.build(), piece),
-        timeoutMillis + (isInLastWindow ? totalLength / MIN_DISK_BYTES_PER_MILLI : 0));
+    long pieceTimeoutMillis =
+        timeoutMillis + (isInLastWindow ? totalLength / MIN_DISK_BYTES_PER_MILLI : 0);
+    Envelope<PutBlobRequest> envelope = new Envelope<>(request.build(), piece);
+    return flowControl == null
+        ? transport.exchange(address, BlobMethods.PUT_BLOB, envelope, pieceTimeoutMillis)
+        : flowControl.sendPiece(address, source, envelope, pieceTimeoutMillis);
   }
 
-  private record BufferSource(ByteBuffer bytes) implements Source {
+  /** The bytes from index 0 to the limit of {@code bytes}, which nobody may change later. */
+  public record BufferSource(ByteBuffer bytes) implements Source {
     @Override
     public long getLength() {
       return bytes.remaining();

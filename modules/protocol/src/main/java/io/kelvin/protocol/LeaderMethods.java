@@ -38,6 +38,9 @@ public final class LeaderMethods {
   /** How often a relay calls {@link #RENEW_UPLOAD} for an undecided upload. */
   public static final long UPLOAD_RENEWAL_INTERVAL_MILLIS = 1000;
 
+  /** The same for an upload whose copies are being written, if it has advanced. */
+  public static final long WRITE_RENEWAL_INTERVAL_MILLIS = 5000;
+
   public static final Method<HeartbeatRequest, HeartbeatResponse> HEARTBEAT =
       new Method<>(200, "heartbeat", HeartbeatRequest.parser(), HeartbeatResponse.parser());
   public static final Method<GetMembersRequest, GetMembersResponse> GET_MEMBERS =

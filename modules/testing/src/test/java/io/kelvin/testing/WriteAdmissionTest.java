@@ -9,10 +9,10 @@ import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.fakes.FakeLoop;
 import io.kelvin.fakes.FakeNetwork;
-import io.kelvin.fakes.KnownBugs;
 import io.kelvin.protocol.BlobMessages;
 import io.kelvin.protocol.BlobMethods;
 import io.kelvin.protocol.BlobWriter;
+import io.kelvin.protocol.WriteFlowControl;
 import io.kelvin.protocol.proto.AdmitBlobRequest;
 import io.kelvin.protocol.proto.BlobCopy;
 import io.kelvin.protocol.proto.BlobKind;
@@ -38,6 +38,7 @@ class WriteAdmissionTest {
   private final Transport sender = network.connect("compute:1", loop);
   private final MemoryBlobStore store = new MemoryBlobStore(Long.MAX_VALUE);
   private ByteBuffer tile = ByteBuffer.allocate(4 << 20);
+  private WriteFlowControl flowControl;
   private long linkIdleMillis;
   private long operationMillis = 250;
   private long diskIdleMillis = Long.MIN_VALUE;
@@ -99,11 +100,37 @@ class WriteAdmissionTest {
   @Test
   void writersOfLargeTilesWaitForASaturatedLink() {
     limitLink(500);
+    flowControl = new WriteFlowControl(sender, loop);
     tile = ByteBuffer.allocate(12 << 20);
     assertEquals(0, countWriteTimeouts(1, 2));
-    int timeoutCount = countWriteTimeouts(3, 16);
-    KnownBugs.expectFailure(
-        "K38", timeoutCount > 0, timeoutCount + " of 16 writes timed out on a saturated link");
+    assertEquals(0, countWriteTimeouts(3, 16));
+  }
+
+  /** The admitted tiles alone take the link for 40 s, twice the timeout of a piece. */
+  @Test
+  void writersWithFlowControlWaitForAVerySlowLink() {
+    limitLink(1_250);
+    flowControl = new WriteFlowControl(sender, loop);
+    assertEquals(0, countWriteTimeouts(1, 20));
+  }
+
+  @Test
+  void shortTileOvertakesLongOnesOnASaturatedLink() {
+    limitLink(1_000);
+    flowControl = new WriteFlowControl(sender, loop);
+    tile = ByteBuffer.allocate(32 << 20);
+    List<CompletableFuture<BlobCopy>> longWrites = startWrites(1, 3);
+    loop.runFor(10_000);
+    tile = ByteBuffer.allocate(4 << 20);
+    assertEquals(0, countWriteTimeouts(4, 1));
+    assertFalse(longWrites.stream().anyMatch(CompletableFuture::isDone));
+  }
+
+  @Test
+  void writersWithFlowControlFailIfTheDiskHangs() {
+    flowControl = new WriteFlowControl(sender, loop);
+    operationMillis = 3_600_000;
+    assertEquals(40, countWriteTimeouts(1, 40));
   }
 
   @Test
@@ -152,7 +179,15 @@ class WriteAdmissionTest {
   private List<CompletableFuture<BlobCopy>> startWrites(int firstBlobId, int count) {
     return IntStream.range(firstBlobId, firstBlobId + count)
         .mapToObj(BlobMessages::createTileId)
-        .map(blob -> BlobWriter.write(sender, ADDRESS, blob, tile, TIMEOUT_MILLIS))
+        .map(
+            blob ->
+                BlobWriter.write(
+                    sender,
+                    ADDRESS,
+                    blob,
+                    new BlobWriter.BufferSource(tile),
+                    TIMEOUT_MILLIS,
+                    flowControl))
         .toList();
   }
 

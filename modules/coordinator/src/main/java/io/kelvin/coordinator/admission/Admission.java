@@ -303,18 +303,20 @@ public final class Admission {
     double maxOvertakingCoreSeconds = Double.POSITIVE_INFINITY;
     Set<String> overdueUsers = new HashSet<>();
     int position = 0;
+    int limitedCount = 0;
     for (Waiter waiter : sortWaiters(coreCount)) {
       ReserveMemoryRequest request = waiter.request;
       int maxRunningCount = maxRunningCounts.applyAsInt(waiter.user);
       if (waiter.turn >= maxRunningCount && countRunningQueries(waiter.user) >= maxRunningCount) {
+        limitedCount++;
         waiter.status =
             new QueueStatus(
-                position + 1,
+                ++position,
                 "waiting for other queries of user %s, whose max_running_queries is %d"
                     .formatted(waiter.user, maxRunningCount));
         continue;
       }
-      if (position >= MAX_EXAMINED_COUNT) {
+      if (position - limitedCount >= MAX_EXAMINED_COUNT) {
         waiter.status = new QueueStatus(++position, "earlier queries are waiting for memory");
         continue;
       }

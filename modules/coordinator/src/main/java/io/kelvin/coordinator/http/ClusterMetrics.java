@@ -9,6 +9,7 @@ import io.kelvin.coordinator.placement.ReplicaHealth;
 import io.kelvin.coordinator.query.QueryStatus;
 import io.kelvin.coordinator.query.QueryTable;
 import io.kelvin.coordinator.query.QueryTotals;
+import io.kelvin.coordinator.replication.DefectiveTileCounter;
 import io.kelvin.coordinator.replication.ReplicaCensus;
 import io.kelvin.coordinator.term.CatalogCapacity;
 import io.kelvin.coordinator.term.LeaderTerm;
@@ -26,14 +27,28 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
 
 /** One coordinator's metrics, read on its event loop. docs/monitoring.md lists them. */
 final class ClusterMetrics {
   private final List<MetricSnapshot> snapshots = new ArrayList<>();
 
-  ClusterMetrics(Coordinator coordinator) {
+  /** Is called, and completes, on the event loop. */
+  static CompletableFuture<List<MetricSnapshot>> takeSnapshots(Coordinator coordinator) {
+    if (!coordinator.isLeader()) {
+      return CompletableFuture.completedFuture(new ClusterMetrics(coordinator, null).snapshots);
+    }
+    return coordinator
+        .getServices()
+        .replication()
+        .countDefectiveTiles()
+        .thenApply(defects -> new ClusterMetrics(coordinator, defects).snapshots);
+  }
+
+  private ClusterMetrics(Coordinator coordinator, DefectiveTileCounter.@Nullable Counts defects) {
     LeaderTerm.Environment environment = coordinator.getEnvironment();
     addGauge("coordinator_leader", "1 if this coordinator leads", coordinator.isLeader() ? 1 : 0);
     addGauge(
@@ -49,18 +64,14 @@ final class ClusterMetrics {
         "The feature level of this coordinator's catalog",
         environment.catalog().getFeatureLevel());
     addCallMetrics(environment.transport().getReceivedCallCounts());
-    if (coordinator.isLeader()) {
-      addTileMetrics(coordinator.getServices());
+    if (defects != null && coordinator.isLeader()) {
+      addTileMetrics(coordinator.getServices(), defects);
       addCatalogMetrics(CatalogCapacity.measure(coordinator.getServices().term()));
       addCompactionMetrics(coordinator.getServices().compaction().sumFileLayouts());
       addBackupMetrics(coordinator.getServices().backups().getStatus());
       addQueryMetrics(coordinator.getServices());
       addNodeMetrics(coordinator.getServices());
     }
-  }
-
-  List<MetricSnapshot> getSnapshots() {
-    return snapshots;
   }
 
   private void addCallMetrics(Map<String, Long> countsByMethod) {
@@ -78,18 +89,18 @@ final class ClusterMetrics {
     snapshots.add(calls.build());
   }
 
-  private void addTileMetrics(LeaderServices leader) {
+  private void addTileMetrics(LeaderServices leader, DefectiveTileCounter.Counts defects) {
     ReplicaCensus census = leader.replication().getReplicaSets().takeCensus();
     addGauge(
         "under_replicated_tiles",
         "Tiles with fewer live replicas than replica_count",
-        (double) census.getUnderReplicatedCount());
+        (double) defects.underReplicatedCount());
     addGauge(
-        "unavailable_tiles", "Tiles without a live replica", (double) census.getUnavailableCount());
+        "unavailable_tiles", "Tiles without a live replica", (double) defects.unavailableCount());
     addGauge(
         "misplaced_tiles",
         "Tiles whose replicas share a host or rack although another exists",
-        (double) census.getMisplacedCount());
+        (double) defects.misplacedCount());
     addGauge(
         "over_replicated_tiles",
         "Tiles with a surplus replica that has yet to be deleted",

@@ -10,7 +10,7 @@ import io.kelvin.coordinator.backup.CatalogBackups;
 import io.kelvin.coordinator.leader.LeaderServices;
 import io.kelvin.coordinator.membership.Node;
 import io.kelvin.coordinator.replication.BlockRepair;
-import io.kelvin.coordinator.replication.ReplicaCensus;
+import io.kelvin.coordinator.replication.DefectiveTileCounter;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
@@ -18,6 +18,7 @@ import io.kelvin.protocol.FeatureLevels;
 import io.kelvin.protocol.proto.FileLayout;
 import io.kelvin.transport.HostPort;
 import io.kelvin.transport.http.HttpResponse;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,11 @@ final class ClusterRoutes {
   private static final int MAX_DAMAGED_TILE_COUNT = 100;
   static final String COORDINATORS_PATH = "/v1/cluster/coordinators";
   private static final long MAX_MAINTENANCE_SECONDS = 7 * 24 * 3600;
+
+  /** Below the clients' first attempt timeout of 1.5 s. */
+  private static final long MAX_HEARTBEAT_WAIT_MILLIS = 1_000;
+
+  private static final long HEARTBEAT_CHECK_INTERVAL_MILLIS = 25;
 
   private final String selfId;
   private final List<ClusterConfig.Coordinator> coordinators;
@@ -65,20 +71,50 @@ final class ClusterRoutes {
         members.add(new RaftMember(coordinator.id(), coordinator.address()));
       }
     }
+    LeaderServices leader = call.leader();
+    CompletableFuture<Void> heartbeats =
+        awaitFirstHeartbeats(leader, leader.term().getMillis() + MAX_HEARTBEAT_WAIT_MILLIS);
     return probe
         .getStates(members)
-        .thenApply(
-            states -> {
-              // A replaced coordinator stays in this node's configuration until the next start.
-              members.removeIf(
-                  member ->
-                      !votingIds.contains(member.id()) && "dead".equals(states.get(member.id())));
-              return HttpResponse.json(200, describeCluster(call.leader(), members, states));
-            });
+        .thenCombine(heartbeats, (states, _) -> states)
+        .thenCompose(
+            states ->
+                leader
+                    .replication()
+                    .countDefectiveTiles()
+                    .thenApply(
+                        defects -> {
+                          // A replaced coordinator stays in this node's configuration until the
+                          // next start.
+                          members.removeIf(
+                              member ->
+                                  !votingIds.contains(member.id())
+                                      && "dead".equals(states.get(member.id())));
+                          return HttpResponse.json(
+                              200, describeCluster(leader, members, states, defects));
+                        }));
+  }
+
+  /** A new leader would otherwise report live nodes as starting, and their tiles as unavailable. */
+  private static CompletableFuture<Void> awaitFirstHeartbeats(
+      LeaderServices leader, long deadlineMillis) {
+    leader.term().checkNotEnded();
+    if (leader.term().getMillis() >= deadlineMillis
+        || leader
+            .membership()
+            .getNodes(node -> node.getState() == Node.State.PRESUMED_LIVE)
+            .isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return Delays.createDelay(leader.term().getLoop(), HEARTBEAT_CHECK_INTERVAL_MILLIS)
+        .thenCompose(_ -> awaitFirstHeartbeats(leader, deadlineMillis));
   }
 
   private Map<String, Object> describeCluster(
-      LeaderServices leader, List<RaftMember> members, Map<String, String> states) {
+      LeaderServices leader,
+      List<RaftMember> members,
+      Map<String, String> states,
+      DefectiveTileCounter.Counts defects) {
     List<Map<String, Object>> nodes = new ArrayList<>();
     for (RaftMember member : members) {
       nodes.add(
@@ -92,17 +128,17 @@ final class ClusterRoutes {
     Catalog catalog = leader.term().getCatalog();
     CatalogBackups.Status backups = leader.backups().getStatus();
     BlockRepair blockRepair = leader.replication().getBlockRepair();
-    ReplicaCensus census = leader.replication().getReplicaSets().takeCensus();
     FileLayout files = leader.compaction().sumFileLayouts();
     return Json.createObject(
         "leader", selfId,
         "endpoints", coordinators.stream().map(ClusterConfig.Coordinator::httpUrl).toList(),
+        "time", Instant.ofEpochMilli(leader.term().getLoop().getEpochMillis()).toString(),
         "version", catalog.getVersion(),
         "feature_level", catalog.getFeatureLevel(),
         "replica_count", leader.term().getOptions().replicaCount(),
-        "under_replicated_tile_count", census.getUnderReplicatedCount(),
-        "unavailable_tile_count", census.getUnavailableCount(),
-        "misplaced_tile_count", census.getMisplacedCount(),
+        "under_replicated_tile_count", defects.underReplicatedCount(),
+        "unavailable_tile_count", defects.unavailableCount(),
+        "misplaced_tile_count", defects.misplacedCount(),
         "uncompacted_tile_count", files.getUncompactedTileCount(),
         "uncompacted_bytes", files.getUncompactedBytes(),
         "segment_count", files.getSegmentCount(),

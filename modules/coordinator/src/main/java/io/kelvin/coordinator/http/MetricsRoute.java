@@ -48,9 +48,10 @@ final class MetricsRoute {
             CompletableFuture.supplyAsync(
                     () -> {
                       authenticator.authenticateClient(request);
-                      return new ClusterMetrics(coordinator).getSnapshots();
+                      return ClusterMetrics.takeSnapshots(coordinator);
                     },
                     coordinator.getEnvironment().loop())
+                .thenCompose(snapshots -> snapshots)
                 .thenApplyAsync(MetricsRoute::createResponse, worker));
   }
 

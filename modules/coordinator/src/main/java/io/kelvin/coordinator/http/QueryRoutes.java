@@ -162,7 +162,7 @@ final class QueryRoutes {
     List<QueryStatus> statuses =
         records
             .filter(record -> user == null || record.getSpec().getUser().equals(user))
-            .map(table::getStatus)
+            .map(table.createStatusReader())
             .filter(status -> state == null || status.state().getWireName().equals(state))
             .limit(limit + 1L)
             .toList();

@@ -16,7 +16,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.function.LongToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The queries' soft state, and the reads and long polls that clients make of it. */
@@ -26,6 +28,11 @@ public final class QueryTable {
 
   /** The catalog forgets the slices of a released result, so those of recent ones are kept here. */
   private static final int MAX_RECENT_RESULT_COUNT = 100;
+
+  /** Every waiting query is polled, so the polls of a longer queue share one order for a while. */
+  private static final int MAX_EXACTLY_ORDERED_COUNT = 64;
+
+  private static final long MAX_QUEUE_ORDER_AGE_MILLIS = 250;
 
   /**
    * Slices that a client has not seen.
@@ -41,6 +48,8 @@ public final class QueryTable {
   private final SequencedMap<Long, List<SliceResult>> recentResults = new LinkedHashMap<>();
   private final QueryTotals totals = new QueryTotals();
   private LongFunction<String> recomputationWaitReasons = _ -> "";
+  private QueueOrder queueOrder = new QueueOrder(List.of(), _ -> null);
+  private long queueOrderMillis;
 
   QueryTable(LeaderTerm term, Admission admission) {
     this.term = term;
@@ -59,6 +68,32 @@ public final class QueryTable {
   }
 
   public QueryStatus getStatus(QueryRecord record) {
+    return getStatus(record, this::getQueuePosition);
+  }
+
+  /**
+   * Returns a function like {@link #getStatus} whose queue positions are of the present instant.
+   */
+  public Function<QueryRecord, QueryStatus> createStatusReader() {
+    QueueOrder order = updateQueueOrder();
+    return record -> getStatus(record, order::getPosition);
+  }
+
+  private int getQueuePosition(long queryId) {
+    boolean isUsable =
+        activeQueries.size() > MAX_EXACTLY_ORDERED_COUNT
+            && term.getMillis() < queueOrderMillis + MAX_QUEUE_ORDER_AGE_MILLIS
+            && queueOrder.containsQuery(queryId);
+    return (isUsable ? queueOrder : updateQueueOrder()).getPosition(queryId);
+  }
+
+  private QueueOrder updateQueueOrder() {
+    queueOrder = new QueueOrder(activeQueries.values(), admission::getQueueStatus);
+    queueOrderMillis = term.getMillis();
+    return queueOrder;
+  }
+
+  private QueryStatus getStatus(QueryRecord record, LongToIntFunction queuePositions) {
     long queryId = record.getSpec().getQueryId();
     ActiveQuery query = activeQueries.get(queryId);
     if (record.getPhase() != QueryPhase.QUERY_PHASE_ACTIVE) {
@@ -77,6 +112,10 @@ public final class QueryTable {
       queueStatus =
           new Admission.QueueStatus(
               1, "suspended, because compute nodes keep crashing while they run it");
+    }
+    if (queueStatus != null) {
+      queueStatus =
+          new Admission.QueueStatus(queuePositions.applyAsInt(queryId), queueStatus.reason());
     }
     return QueryStatus.fromActiveQuery(
         record, query == null ? new ActiveQuery(record, 0) : query, queueStatus);

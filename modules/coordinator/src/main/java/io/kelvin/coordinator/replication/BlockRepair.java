@@ -127,6 +127,7 @@ public final class BlockRepair {
   /** Returns the versions of the live tiles that need the file, if that has no live replica. */
   private Stream<Long> streamLiveVersions(long blobId) {
     return findUnavailableTile(blobId).stream()
+        .filter(file -> !DefectiveTileCounter.isDeleted(term.getCatalog(), file.getDataset()))
         .flatMap(
             file ->
                 term.getCatalog()

@@ -28,6 +28,7 @@ final class Collector {
   private final LeaderTerm term;
 
   private final BlobIdAllocator blobIds;
+  private final UploadProgress uploads;
   private final DeletionGuard deletionGuard;
   private final ResultCollector results;
   private final Deque<Allocation> allocations = new ArrayDeque<>();
@@ -36,11 +37,13 @@ final class Collector {
   Collector(
       LeaderTerm term,
       BlobIdAllocator blobIds,
+      UploadProgress uploads,
       DeletionGuard deletionGuard,
       ResultCollector results) {
     this.term = term;
 
     this.blobIds = blobIds;
+    this.uploads = uploads;
     this.deletionGuard = deletionGuard;
     this.results = results;
     // These let the watermark advance even if no term lasts for the upload timeout.
@@ -68,6 +71,7 @@ final class Collector {
     while (!allocations.isEmpty() && allocations.getFirst().runningTimeMillis() <= cutoffMillis) {
       watermark = blobIds.limitWatermark(allocations.removeFirst().blobId());
     }
+    watermark = uploads.limitWatermark(watermark);
     if (watermark > term.getCatalog().getCollectionWatermark()) {
       AdvanceWatermark.Builder command = AdvanceWatermark.newBuilder().setBlobId(watermark);
       term.logFailure(

@@ -49,6 +49,7 @@ public final class Replication {
   private final Membership membership;
   private final Placement placement;
   private final ReplicaSets replicaSets;
+  private final DefectiveTileCounter defectiveTiles;
   private final TileIngest ingest;
   private final SegmentPlacement segmentPlacement;
   private final DuplicateScan duplicateScan;
@@ -79,6 +80,7 @@ public final class Replication {
     BlobIdAllocator blobIds = new BlobIdAllocator(term);
     placement = new Placement(term, membership);
     replicaSets = new ReplicaSets(term, membership, placement.getPolicy());
+    defectiveTiles = new DefectiveTileCounter(term, replicaSets);
     copier = new TileCopier(term, membership, replicaSets, blobs);
     inventory =
         new Inventory(term, membership, replicaSets, blobs, this::checkRepair, this::collectFiles);
@@ -112,7 +114,8 @@ public final class Replication {
     adoption = new SegmentAdoption(term, membership, replicaSets, blobs, copier);
     collectionSwitch =
         new CollectionSwitch(term, membership, replicaSets, blobIds, blobs, adoption);
-    Collector collector = new Collector(term, blobIds, deletionGuard, resultCollector);
+    Collector collector =
+        new Collector(term, blobIds, ingest.getProgress(), deletionGuard, resultCollector);
     term.schedulePeriodic(Collector.INTERVAL_MILLIS, collector::collectGarbage);
     term.schedulePeriodic(CHECK_INTERVAL_MILLIS, this::checkReplicas);
     new LegacyTileClassifier(term, replicaSets).schedulePass();
@@ -156,6 +159,10 @@ public final class Replication {
 
   public ReplicaSets getReplicaSets() {
     return replicaSets;
+  }
+
+  public CompletableFuture<DefectiveTileCounter.Counts> countDefectiveTiles() {
+    return defectiveTiles.countTiles();
   }
 
   public long countUnderReplicatedResults() {
@@ -277,7 +284,7 @@ public final class Replication {
     long misplacedCount = term.getCatalog().countTiles(createNodeFilter(node).and(isMisplaced));
     if (misplacedCount > 0 && !relocator.canRelocate(createNodeFilter(node))) {
       return Optional.of(
-          "without it, %d of its tiles would be on too few hosts or racks; add a node or disk space to its host or rack, or drain the other nodes there; %s"
+          "without it, %d of its tiles or segments would be on too few hosts or racks; add a node or disk space to its host or rack, or drain the other nodes there; %s"
               .formatted(misplacedCount, membership.describeUnavailableNodes(true)));
     }
     Optional<String> copyFailure = copier.findDrainFailure(node);
@@ -332,7 +339,7 @@ public final class Replication {
               .toList();
       throw new KelvinException(
           ErrorCode.REFUSED,
-          "without node %s, %d of its tiles would have no reachable copy; wait for repair, or for the nodes that are absent, draining, faulty or in maintenance, such as %s"
+          "without node %s, %d of its tiles or segments would have no reachable copy; wait for repair, or for the nodes that are absent, draining, faulty or in maintenance, such as %s"
               .formatted(node.getId(), tileCount, otherIds));
     }
   }
@@ -389,7 +396,7 @@ public final class Replication {
    */
   private CompletableFuture<Void> rejectRemoval(Node node, long dependentCount) {
     String reason =
-        "%d tiles of node %s lack %d live replicas elsewhere; "
+        "%d tiles or segments of node %s lack %d live replicas elsewhere; "
             .formatted(dependentCount, node.getId(), MIN_REPLICA_COUNT);
     KelvinException error =
         new KelvinException(ErrorCode.CONFLICT, reason + "wait for repair, or pass force=true");

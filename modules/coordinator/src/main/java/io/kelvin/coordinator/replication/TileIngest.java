@@ -11,6 +11,7 @@ import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.core.UploadBacklog;
 import io.kelvin.protocol.FeatureLevels;
+import io.kelvin.protocol.UploadReplies;
 import io.kelvin.protocol.proto.CheckTicketRequest;
 import io.kelvin.protocol.proto.CheckTicketResponse;
 import io.kelvin.protocol.proto.CommitTile;
@@ -53,6 +54,7 @@ public final class TileIngest {
   private final ResultEviction eviction;
   private final PendingUploads pendingUploads;
   private final TileCommitter committer;
+  private final UploadProgress progress;
   private final UploadLimiter limiter = new UploadLimiter();
   private final Map<TileUpload, TileAcknowledgement> slowAcknowledgements = new HashMap<>();
   private final Map<TileUpload, Long> confirmationStartMillis = new HashMap<>();
@@ -81,8 +83,13 @@ public final class TileIngest {
     this.replicaSets = replicaSets;
     this.blobIds = blobIds;
     pendingUploads = new PendingUploads(term);
+    progress = new UploadProgress(term);
     committer =
         new TileCommitter(term, pendingUploads, commit -> !listReadableAddresses(commit).isEmpty());
+  }
+
+  UploadProgress getProgress() {
+    return progress;
   }
 
   /** Fails unless two storage nodes can take a tile. */
@@ -151,13 +158,22 @@ public final class TileIngest {
     placement.recordSuccessfulWrites(request.getCopiesList());
     CompletableFuture<TileAcknowledgement> commit =
         runningCommits.computeIfAbsent(request, this::commitOrAcknowledge);
-    return commit.whenComplete((_, _) -> runningCommits.remove(request, commit));
+    progress.recordProgress(request.getBlobId());
+    return commit.whenComplete(
+        (reply, failure) -> {
+          runningCommits.remove(request, commit);
+          if (failure != null || !UploadReplies.isUndecided(reply)) {
+            progress.removeUpload(request.getBlobId());
+          }
+        });
   }
 
   public CompletableFuture<Empty> renewUpload(RenewUploadRequest request) {
     if (request.getIsAbandoned()) {
+      progress.removeUpload(request.getBlobId());
       pendingUploads.abandonUpload(request.getBlobId());
     } else {
+      progress.recordProgress(request.getBlobId());
       pendingUploads.renewLease(request.getBlobId());
     }
     return CompletableFuture.completedFuture(Empty.getDefaultInstance());
@@ -459,7 +475,11 @@ public final class TileIngest {
             blobId -> {
               List<Node> candidates =
                   getCandidates(request.getLength(), request.getExcludedNodeIdsList());
-              PlaceTileResponse.Builder response = PlaceTileResponse.newBuilder().setBlobId(blobId);
+              PlaceTileResponse.Builder response =
+                  PlaceTileResponse.newBuilder()
+                      .setBlobId(blobId)
+                      .setHasLease(true)
+                      .setHasNoSpareNode(candidates.size() == MIN_REPLICA_COUNT);
               placement
                   .getPolicy()
                   .chooseTargets(candidates, term.getOptions().replicaCount())

@@ -10,7 +10,7 @@ import io.kelvin.protocol.proto.UserLimits;
  * @param maxQueueLength the most queries that are queued or running
  * @param snapshotRetentionMillis how long a superseded snapshot stays queryable
  * @param resultRetentionMillis how long a result stays readable after its query succeeded
- * @param uploadTimeoutMillis how long an upload can take from placement to commit
+ * @param uploadTimeoutMillis how long an upload can go without progress before it is fenced
  * @param maxFeatureLevel the highest feature level that this coordinator lets the cluster rise to
  * @param heapBytes the largest heap of this coordinator
  */

@@ -869,6 +869,7 @@ components:
       properties:
         leader: {type: string}
         endpoints: {$ref: "#/components/schemas/Strings"}
+        time: {type: string, description: "The leader's clock, in ISO 8601"}
         version: {type: integer}
         feature_level: {type: integer}
         replica_count: {type: integer}

@@ -11,9 +11,11 @@ import io.kelvin.coordinator.replication.BlockRepair;
 import io.kelvin.core.KelvinException;
 import io.kelvin.fakes.FakeNetwork;
 import io.kelvin.protocol.BlobMethods;
+import io.kelvin.protocol.proto.Command;
 import io.kelvin.protocol.proto.LocateTilesRequest;
 import io.kelvin.protocol.proto.ReadBlobFileRequest;
 import io.kelvin.protocol.proto.SalvageBlobRequest;
+import io.kelvin.protocol.proto.SetDatasetDeleted;
 import io.kelvin.protocol.proto.TileRecord;
 import io.kelvin.storage.BlobKey;
 import java.nio.file.Path;
@@ -110,6 +112,24 @@ class BlockRepairTest {
       waitForPartialFiles();
     }
     assertEquals(lostBytes, listDamagedTiles().getFirst().lostBytes());
+  }
+
+  @Test
+  void tileOfADeletedDatasetIsNoDefectUntilThatIsRestored() {
+    loseBlock();
+    for (boolean isDeleted : List.of(true, false)) {
+      SetDatasetDeleted.Builder command =
+          SetDatasetDeleted.newBuilder().setDataset(tile.getDataset()).setIsDeleted(isDeleted);
+      var change = getLeader().term().submit(Command.newBuilder().setSetDatasetDeleted(command));
+      cluster.clock.runUntil(change::isDone, TIMEOUT_MILLIS);
+      change.join();
+      var defects = getLeader().replication().countDefectiveTiles();
+      cluster.clock.runUntil(defects::isDone, TIMEOUT_MILLIS);
+      int expectedCount = isDeleted ? 0 : 1;
+      assertEquals(expectedCount, listDamagedTiles().size());
+      assertEquals(expectedCount, getLeader().replication().getBlockRepair().countDamagedTiles());
+      assertEquals(expectedCount, defects.resultNow().unavailableCount());
+    }
   }
 
   @Test

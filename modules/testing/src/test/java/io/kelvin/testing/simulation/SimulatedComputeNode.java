@@ -162,7 +162,7 @@ final class SimulatedComputeNode extends SimulatedDataNode {
         new MemoryBudget(ScaledMemoryLender.SCALE * info.getMemoryBudgetBytes()),
         compactionLender,
         planningThreads);
-    uploader = new TileUploader(blobs.getContext(), RELAY_BYTES);
+    uploader = new TileUploader(blobs.getContext(), RELAY_BYTES, () -> false);
     downloader = new ResultDownloader(blobs, id, RELAY_BYTES);
     storageProbe = new StorageProbe(transport, process);
     bandwidthProbe = new BandwidthProbe(transport, process);

@@ -6,7 +6,11 @@ const REFRESH_MILLIS = 1000;
 const REQUEST_TIMEOUT_MILLIS = 40_000;
 /** The data on display counts as stale once its refresh has taken this long. */
 const STALE_TIMEOUT_MILLIS = 2000;
+/** A coordinator waits 3 s for a leader before it reports why it has none. */
+const ERROR_REPLY_TIMEOUT_MILLIS = 6000;
 const NO_RESPONSE_MESSAGE = "The coordinator does not respond";
+/** The cause of a delay is unknown: the coordinator may be waiting for a leader. */
+const DELAY_MESSAGE = "The cluster does not respond";
 
 /** Returns the response's body. A thrown error has the HTTP status, if there was a response. */
 export async function fetchJson(path, signal) {
@@ -44,11 +48,16 @@ export class Poller {
     this.stop();
     this.#controller = new AbortController();
     const { signal } = this.#controller;
+    let hasErrorReply = false;
     while (!signal.aborted) {
       if (!document.hidden) {
-        const reportDelay = () => signal.aborted || this.#showDelay(new Error(NO_RESPONSE_MESSAGE));
-        const staleTimer = setTimeout(reportDelay, STALE_TIMEOUT_MILLIS);
-        await this.#refresh(signal).catch((error) => signal.aborted || this.#showError(error));
+        const reportDelay = () => signal.aborted || this.#showDelay(new Error(DELAY_MESSAGE));
+        const staleTimer = setTimeout(reportDelay, hasErrorReply ? ERROR_REPLY_TIMEOUT_MILLIS : STALE_TIMEOUT_MILLIS);
+        hasErrorReply = false;
+        await this.#refresh(signal).catch((error) => {
+          hasErrorReply = error.status !== undefined;
+          return signal.aborted || this.#showError(error);
+        });
         clearTimeout(staleTimer);
       }
       await new Promise((resolve) => setTimeout(resolve, REFRESH_MILLIS));

@@ -1,7 +1,7 @@
 // The summary, and the list of nodes.
 
 import { createBadge, createBar, createElement, fillFacts, fillTable, findElement } from "./elements.js";
-import { formatBytes, formatCount } from "./format.js";
+import { formatBytes, formatCount, formatRemainingTime } from "./format.js";
 
 const ROLES = ["coordinator", "compute", "storage"];
 
@@ -34,12 +34,24 @@ function showSummary(cluster, queries) {
 function showNodes(cluster) {
   const nodes = cluster.nodes.toSorted(
     (left, right) =>
-      (left.state === "live") - (right.state === "live") ||
+      isInService(left) - isInService(right) ||
       ROLES.indexOf(left.role) - ROLES.indexOf(right.role) ||
       left.id.localeCompare(right.id, "en", { numeric: true }),
   );
-  const rows = nodes.map((node) => [node.id, createBadge(node.state), ...describeUsage(node, cluster.leader)]);
+  const rows = nodes.map((node) => [node.id, describeState(node), ...describeUsage(node, cluster.leader)]);
   fillTable("#nodes", ["Node", "State", "Memory or disk", "Holds"], rows);
+}
+
+function isInService(node) {
+  return node.state === "live" && !node.maintenance_seconds;
+}
+
+function describeState(node) {
+  if (!node.maintenance_seconds) {
+    return createBadge(node.state);
+  }
+  const maintenance = Object.assign(createBadge("maintenance"), { title: `${formatRemainingTime(node.maintenance_seconds)} left` });
+  return createElement("span", {}, createBadge(node.state), " ", maintenance);
 }
 
 function describeUsage(node, leaderId) {
@@ -50,7 +62,7 @@ function describeUsage(node, leaderId) {
     case "storage":
       return [
         createUsage(node.stored_bytes, node.stored_bytes + node.free_disk_bytes, "disk"),
-        `${formatCount(node.tile_count)} tiles`,
+        `${formatCount(node.tile_count)} files`,
       ];
     default:
       return ["", node.id === leaderId ? "catalog, leader" : "catalog"];

@@ -7,6 +7,8 @@ import { formatInstant } from "./format.js";
 import { assignNodeColors, showMessage, showPreview, showSlices } from "./maps.js";
 import { showQuery } from "./query.js";
 
+const MIN_VISIBLE_PIXELS = 150;
+
 const stepInput = findElement("#step");
 const arraySelect = findElement("#array");
 const statusPoller = new Poller(refreshStatus, showStatusError);
@@ -22,6 +24,8 @@ const previewPoller = new Poller(
 );
 
 let selectedId;
+/** The query to scroll to once it is on display. */
+let revealedId;
 let nodeColors = new Map();
 /** Whether the last status of the selected query had a result to preview. */
 let hasResult = false;
@@ -49,11 +53,28 @@ export function selectQuery(queryId) {
   }
 }
 
+/** Scrolls to the query's section as soon as that shows it, unless its title is well within the screen. */
+export function revealQuery(queryId) {
+  revealedId = queryId;
+  scrollToRevealedQuery();
+}
+
+function scrollToRevealedQuery() {
+  const section = findElement("#query");
+  if (revealedId === selectedId && !section.hidden) {
+    revealedId = undefined;
+    if (section.getBoundingClientRect().top > innerHeight - MIN_VISIBLE_PIXELS) {
+      section.scrollIntoView();
+    }
+  }
+}
+
 async function refreshStatus(signal) {
   const query = await fetchJson(`v1/queries/${selectedId}`, signal);
   showQuery(query, nodeColors);
   findElement("#query-error").hidden = true;
   Object.assign(findElement("#query"), { hidden: false }).classList.remove("stale");
+  scrollToRevealedQuery();
   const hadResult = hasResult;
   hasResult = query.state === "succeeded" && !query.is_released;
   if (!hasResult) {

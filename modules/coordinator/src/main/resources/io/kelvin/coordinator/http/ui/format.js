@@ -55,8 +55,16 @@ export function formatQuantity(value, units) {
   return instant ?? formatNumber(value, digitCount) + (units && units !== DIMENSIONLESS_UNITS ? ` ${units}` : "");
 }
 
-/** Returns the time from a query's acceptance until its end, or until now. */
+/** The leader's clock minus the browser's. */
+let clockOffsetMillis = 0;
+
+/** Takes the leader's present time, which release 0.6.0 does not state. */
+export function setLeaderTime(instant) {
+  clockOffsetMillis = instant ? Date.parse(instant) - Date.now() : 0;
+}
+
+/** Returns the time from a query's acceptance until its end, or until now by the leader's clock. */
 export function formatElapsedTime(query) {
-  const endMillis = query.ended_at ? Date.parse(query.ended_at) : Date.now();
+  const endMillis = query.ended_at ? Date.parse(query.ended_at) : Date.now() + clockOffsetMillis;
   return formatSeconds(Math.max(0, endMillis - Date.parse(query.accepted_at)) / 1000);
 }

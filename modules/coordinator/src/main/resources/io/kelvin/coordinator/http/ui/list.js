@@ -41,7 +41,7 @@ export function showQueries(page, activeQueries, selectedId) {
   const queries = removeDuplicates([...page.queries, ...pinnedQueries]).sort((left, right) => getRank(left) - getRank(right));
   const rows = queries.map((query) => [
     createElement("a", { href: `#${query.query_id}` }, query.query_id),
-    query.user,
+    createElement("span", { className: "user", title: query.user }, query.user),
     createBadge(query.state),
     formatElapsedTime(query),
     describeProgress(query),

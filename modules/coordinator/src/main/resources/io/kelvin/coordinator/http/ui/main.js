@@ -2,9 +2,9 @@
 
 import { fetchJson, Poller, TOKEN_KEY } from "./api.js";
 import { showCluster } from "./cluster.js";
-import { selectQuery, setComputeNodes } from "./detail.js";
+import { revealQuery, selectQuery, setComputeNodes } from "./detail.js";
 import { createElement, findElement, setChildren } from "./elements.js";
-import { formatInstant } from "./format.js";
+import { formatInstant, setLeaderTime } from "./format.js";
 import { fetchActiveQueries, fetchQueryPage, listenForPageChanges, showQueries } from "./list.js";
 
 const clusterPoller = new Poller(refreshCluster, showClusterError);
@@ -12,9 +12,15 @@ const clusterPoller = new Poller(refreshCluster, showClusterError);
 let refreshEpochMillis;
 let endpoints = [];
 
+async function fetchCluster(signal) {
+  const cluster = await fetchJson("v1/cluster", signal);
+  setLeaderTime(cluster.time);
+  return cluster;
+}
+
 async function refreshCluster(signal) {
   const [cluster, activeQueries, page] = await Promise.all([
-    fetchJson("v1/cluster", signal),
+    fetchCluster(signal),
     fetchActiveQueries(signal),
     fetchQueryPage(signal),
   ]);
@@ -81,6 +87,12 @@ findElement("#sign-in").addEventListener("submit", (event) => {
   updatePolling();
 });
 findElement("#sign-out").addEventListener("click", signOut);
+findElement("#queries").addEventListener("click", (event) => {
+  const queryId = event.target.closest("a")?.hash.slice(1);
+  if (queryId && !(event.ctrlKey || event.metaKey || event.shiftKey)) {
+    revealQuery(queryId);
+  }
+});
 listenForPageChanges(updatePolling);
 window.addEventListener("hashchange", updatePolling);
 document.addEventListener("visibilitychange", () => {

@@ -56,6 +56,7 @@ function showPlan(plan) {
   const describeCandidate = (candidate, label) => [
     label,
     candidate.strategy,
+    candidate.placement,
     candidate.node_count,
     candidate.pass_count,
     formatBytes(candidate.predicted_memory_bytes_per_node),
@@ -68,5 +69,5 @@ function showPlan(plan) {
     rows.unshift(describeCandidate(plan, createBadge("chosen")));
   }
   setChildren(findElement("#choice-reason"), plan?.choice_reason ?? "");
-  fillTable("#plan", ["", "Strategy", "Nodes", "Passes", "Memory per node", "Time estimated before the run"], rows);
+  fillTable("#plan", ["", "Strategy", "Placement", "Nodes", "Passes", "Memory per node", "Time estimated before the run"], rows);
 }
