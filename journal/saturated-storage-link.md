@@ -16,7 +16,9 @@ tiles are sent again. But that timeout is also all that moves a tile from a slow
 |---|---|---|---|---|
 | 20 Mbit/s | 32, 374 MB | 150 s | 294 s, 664 MB received | 181 s, 381 MB |
 | 5 Mbit/s, with `upload_timeout_seconds=5` | 12, 142 MB | 227 s | No tile was committed; the commands failed within 325 s | 291 s, 147 MB |
+| 20 Mbit/s, five compute nodes | 32, 374 MB | 150 s | Not run | 182 s, 386 MB |
+| 20 Mbit/s, and a third storage node | 32, 374 MB | | 92 s, 133 MB | 78 s, 111 MB |
 
 **Rejected, by reasoning only.** Progress-based timeouts alone let the queue grow until a tile's next piece is 60 s away, when the storage node drops its draft. Admissions that never expire let one slow relay occupy a node.
 
-**What remains.** If three or more storage nodes are all slow, or the relay's own link is, a tile's first two attempts can still time out. Many relays on one link were not measured.
+**What remains.** If three or more storage nodes are all slow, or the relay's own link is, a tile's first two attempts can still time out. More than five relays on one link were not measured.
