@@ -9,6 +9,7 @@ dataset, before and after the restore. Prints one JSON object per measurement.
 import argparse
 import json
 import os
+import re
 import shutil
 import signal
 import statistics
@@ -23,6 +24,7 @@ from harness import KELVIN, Cluster, JsonObject, print_measurement, read_peak_me
 
 ENTRY_INTERVAL_SECONDS = 30
 START_TIMEOUT_SECONDS = 60
+BACKUP_TIMEOUT_SECONDS = 120
 SMALL_QUERY = {
     "dataset": "swath",
     "bbox": [0, 0, 40, 40],
@@ -102,10 +104,38 @@ class CatalogBenchmark:
         if any([process.wait() for process in processes]):
             raise RuntimeError(f"cannot restore {self.options.backup}")
 
+    def measure_backup(self) -> None:
+        """Download a backup, and discard it."""
+        token = (self.cluster.directory / "token").read_text().strip()
+        request = urllib.request.Request(
+            self.endpoint + "/v1/cluster/backup", headers={"Authorization": f"Bearer {token}"}
+        )
+        start = time.perf_counter()
+        byte_count = 0
+        with urllib.request.urlopen(request, timeout=BACKUP_TIMEOUT_SECONDS) as response:
+            first_byte_seconds = time.perf_counter() - start
+            while part := response.read(1 << 20):
+                byte_count += len(part)
+            if byte_count != int(response.headers["Content-Length"]):
+                raise RuntimeError(f"the backup ended after {byte_count} bytes")
+        print_measurement(
+            "backup",
+            first_byte_seconds=round(first_byte_seconds, 1),
+            seconds=round(time.perf_counter() - start, 1),
+            byte_count=byte_count,
+        )
+
+    def print_slow_events(self) -> None:
+        """These durations include the pauses of the garbage collector and of the host."""
+        logs = (self.cluster.directory / "logs").glob("coordinator*")
+        millis = [int(text) for log in logs for text in re.findall(r"an event of the loop took (\d+) ms", log.read_text())]
+        print_measurement("logged_slow_events", count=len(millis), max_millis=max(millis, default=0))
+
     def restart_coordinator(self, wipes_disk: bool) -> None:
         node = [node for node in self.cluster.list_nodes() if node["role"] == "coordinator"][-1]
         os.kill(node["pid"], signal.SIGKILL)
-        while any(entry["pid"] == node["pid"] for entry in self.cluster.list_nodes()):
+        # A process has no command line while it frees its heap, but still has its sockets.
+        while has_open_files(node["pid"]):
             time.sleep(0.1)
         if wipes_disk:
             shutil.rmtree(node["data_directory"])
@@ -114,17 +144,26 @@ class CatalogBenchmark:
     def run_steps(self) -> None:
         self.start_cluster()
         self.measure_small_query("small_query_small_catalog")
-        self.restore_backup()
+        measure_step("restore", self.restore_backup)
         measure_step("first_start", self.start_cluster)
         self.measure_small_query("small_query_large_catalog")
         for repetition in range(8):
             self.measure_large_query(first_entry=1000 * repetition)
+        self.measure_backup()
+        self.print_slow_events()
         print_measurement(
             "peak_memory_mib", **read_peak_memory_mib([node for node in self.cluster.list_nodes() if node["pid"]])
         )
         measure_step("restart", lambda: self.restart_coordinator(wipes_disk=False))
         if self.options.coordinator_count > 1:
             measure_step("empty_member", lambda: self.restart_coordinator(wipes_disk=True))
+
+
+def has_open_files(pid: int) -> bool:
+    try:
+        return any(any((task / "fd").iterdir()) for task in Path(f"/proc/{pid}/task").iterdir())
+    except (FileNotFoundError, ProcessLookupError):
+        return False
 
 
 def measure_step(name: str, step: Callable[[], None]) -> None:

@@ -136,6 +136,7 @@ One file per design decision, with every option, its numbers and the wrong guess
 ## The catalog
 
 - [The catalog's layout in memory](catalog-layout.md)
+- [The leader's longest event](leader-events.md)
 - [Dividing a coordinator's heap](coordinator-memory.md)
 - [The leader decides on a commit, and the log holds the outcome](commit-decisions.md)
 - [Raft's transport, commit latency and timeouts](raft-latency.md)

@@ -8,7 +8,6 @@ import io.kelvin.protocol.proto.KeptState;
 import io.kelvin.protocol.proto.ListTilesRequest;
 import io.kelvin.protocol.proto.QueryRecord;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -32,27 +31,28 @@ final class BaseFinder {
    */
   record Outcome(@Nullable BaseListing base, boolean isRepeated) {}
 
+  interface Search {
+    /** Returns null if {@code budget} runs out first. Any later step returns the same outcome. */
+    @Nullable Outcome runStep(@Nullable Dataset dataset, WorkBudget budget);
+  }
+
   private record Candidate(QueryRecord query, Grid grid, double keptMillis) {}
 
-  private final TileTable tiles;
   private final QueryTable queries;
 
-  BaseFinder(TileTable tiles, QueryTable queries) {
-    this.tiles = tiles;
+  BaseFinder(QueryTable queries) {
     this.queries = queries;
   }
 
-  /** Finds the base that has most of the time range, and then the latest snapshot. */
-  Outcome findBase(ListTilesRequest request, String dataset, Grid grid) {
+  /** Chooses the base that has most of the time range, and then the latest snapshot. */
+  Search startSearch(ListTilesRequest request, Grid grid) {
     List<Candidate> candidates = listCandidates(request, grid);
-    BaseListing base =
-        candidates.stream()
-            .filter(candidate -> candidate.query().getKeptState().getPlanHash() != 0)
-            .sorted(Comparator.comparingDouble(Candidate::keptMillis).reversed())
-            .findFirst()
-            .map(best -> createListing(best, dataset, grid, request.getSpec().getSnapshotVersion()))
-            .orElse(null);
-    return new Outcome(base, !candidates.isEmpty());
+    return candidates.stream()
+        .filter(candidate -> candidate.query().getKeptState().getPlanHash() != 0)
+        .sorted(Comparator.comparingDouble(Candidate::keptMillis).reversed())
+        .findFirst()
+        .<Search>map(best -> new BaseCheck(best, grid, request.getSpec().getSnapshotVersion()))
+        .orElse((_, _) -> new Outcome(null, !candidates.isEmpty()));
   }
 
   /** Returns the queries that have some of the time steps of {@code grid}, the latest first. */
@@ -89,34 +89,58 @@ final class BaseFinder {
     return records.limit(MAX_CANDIDATE_COUNT).toList();
   }
 
-  private @Nullable BaseListing createListing(
-      Candidate base, String dataset, Grid grid, long version) {
-    long baseVersion = base.query().getSpec().getSnapshotVersion();
-    int[] handles = tiles.selectHandles(dataset, base.grid(), baseVersion);
-    // The catalog forgets the bounds of a purged tile, which can then be in any part of the state.
-    if (tiles.hashBlobIds(handles) != base.query().getKeptState().getSelectionHash()) {
-      return null;
+  /** Selects the base's tiles again, and lists those that have ended up to the query's snapshot. */
+  private static final class BaseCheck implements Search {
+    private final Candidate base;
+    private final long version;
+    private final TileScan scan;
+    private final TilePageBuilder removedTiles;
+    private int removedCount;
+    private @Nullable Outcome outcome;
+
+    BaseCheck(Candidate base, Grid grid, long version) {
+      this.base = base;
+      this.version = version;
+      scan = new TileScan(base.grid(), base.query().getSpec().getSnapshotVersion());
+      removedTiles = new TilePageBuilder(grid, /* isMerged= */ false, /* base= */ null);
     }
-    List<Tile> removedTiles =
-        Arrays.stream(handles)
-            .mapToObj(tiles::getTile)
-            .filter(tile -> !tile.isLive() && tile.getEndVersion() <= version)
-            .limit(MAX_REMOVED_TILE_COUNT + 1)
-            .toList();
-    if (removedTiles.size() > MAX_REMOVED_TILE_COUNT) {
-      return null;
+
+    @Override
+    public @Nullable Outcome runStep(@Nullable Dataset dataset, WorkBudget budget) {
+      if (outcome == null
+          && (dataset == null
+              || scan.runStep(dataset, budget, this::addIfRemoved)
+              || removedCount > MAX_REMOVED_TILE_COUNT)) {
+        // The catalog forgets the bounds of a purged tile, which can then be in any part of the
+        // state.
+        boolean isUsable =
+            removedCount <= MAX_REMOVED_TILE_COUNT
+                && scan.getHash() == base.query().getKeptState().getSelectionHash();
+        outcome = new Outcome(isUsable ? createListing() : null, /* isRepeated= */ true);
+      }
+      return outcome;
     }
-    TilePageBuilder page = new TilePageBuilder(grid, /* isMerged= */ false, /* base= */ null);
-    removedTiles.forEach(tile -> page.addTile(tile, new int[0]));
-    return BaseListing.newBuilder()
-        .setRef(
-            BaseRef.newBuilder()
-                .setQueryId(base.query().getSpec().getQueryId())
-                .setSnapshotVersion(baseVersion)
-                .setStartMillis(base.grid().startMillis())
-                .setEndMillis(base.grid().endMillis()))
-        .setState(base.query().getKeptState())
-        .setRemovedTiles(page.finishPage(1))
-        .build();
+
+    /** The tile is added at once, since it can be purged before the scan ends. */
+    private void addIfRemoved(Tile tile) {
+      if (!tile.isLive()
+          && tile.getEndVersion() <= version
+          && ++removedCount <= MAX_REMOVED_TILE_COUNT) {
+        removedTiles.addTile(tile, new int[0]);
+      }
+    }
+
+    private BaseListing createListing() {
+      return BaseListing.newBuilder()
+          .setRef(
+              BaseRef.newBuilder()
+                  .setQueryId(base.query().getSpec().getQueryId())
+                  .setSnapshotVersion(base.query().getSpec().getSnapshotVersion())
+                  .setStartMillis(base.grid().startMillis())
+                  .setEndMillis(base.grid().endMillis()))
+          .setState(base.query().getKeptState())
+          .setRemovedTiles(removedTiles.finishPage(1))
+          .build();
+    }
   }
 }

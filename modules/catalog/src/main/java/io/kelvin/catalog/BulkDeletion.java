@@ -35,7 +35,7 @@ final class BulkDeletion {
     List<String> tileIds = filter.getTileIds();
     List<Tile> candidates =
         (tileIds == null
-                ? streamTiles(dataset, afterVersion)
+                ? dataset.streamTiles(afterVersion)
                 : streamLatestTiles(datasetName, tileIds, afterVersion))
             .takeWhile(tile -> tile.getVersion() <= baseVersion)
             .limit(DeletionBatch.MAX_TILE_COUNT)
@@ -110,7 +110,8 @@ final class BulkDeletion {
       return;
     }
     List<Tile> examined =
-        streamTiles(dataset, deletion.afterVersion())
+        dataset
+            .streamTiles(deletion.afterVersion())
             .takeWhile(tile -> tile.getVersion() < deletion.versions().getEnd())
             .limit(MAX_EXAMINED_TILE_COUNT)
             .toList();
@@ -196,7 +197,9 @@ final class BulkDeletion {
       DatasetSummary summary = dataset.summary();
       if (summary.isDeletedAt(history.getOldestVersion()) && summary.getTileCount() > 0) {
         endTiles(
-            streamTiles(dataset, 0)
+            dataset.blocks().values().stream()
+                .filter(owner -> owner.block().hasLiveRows())
+                .flatMap(owner -> owner.streamTiles(0))
                 .filter(Tile::isLive)
                 .limit(DeletionBatch.MAX_TILE_COUNT)
                 .toList(),
@@ -226,16 +229,6 @@ final class BulkDeletion {
   private static KelvinException createNotFoundError(String name) {
     return Rejections.create(
         ErrorCode.NOT_FOUND, "no dataset has the name %s", Json.describe(name));
-  }
-
-  private static Stream<Tile> streamTiles(Dataset dataset, long afterVersion) {
-    return dataset.getBlocksFrom(afterVersion).stream()
-        .flatMap(
-            owner ->
-                IntStream.range(
-                        owner.block().findRow(afterVersion + 1), owner.block().getRowCount())
-                    .filter(row -> !owner.block().isPurged(row))
-                    .mapToObj(row -> new Tile(owner, row)));
   }
 
   private Stream<Tile> streamLatestTiles(String dataset, List<String> tileIds, long afterVersion) {

@@ -7,6 +7,7 @@ import io.kelvin.protocol.proto.CatalogPosition;
 import io.kelvin.protocol.proto.CommitTile;
 import io.kelvin.protocol.proto.DatasetRecord;
 import io.kelvin.protocol.proto.FileLayout;
+import io.kelvin.protocol.proto.FootprintRadii;
 import io.kelvin.protocol.proto.LayoutRecord;
 import io.kelvin.protocol.proto.Lineage;
 import io.kelvin.protocol.proto.ListTilesRequest;
@@ -45,6 +46,21 @@ public interface Catalog {
 
   int MAX_SEGMENT_SECTION_COUNT = 1024;
   int MAX_SEGMENT_MEMBER_COUNT = 1 << 16;
+
+  /** A read whose work grows with the catalog. Commands can be applied between its steps. */
+  interface StepwiseRead<T> {
+    /** Does a few milliseconds of work, and returns the result once it is complete. */
+    Optional<T> runStep();
+
+    /** Can take seconds, so the leader's loop must not call it. */
+    default T runAllSteps() {
+      Optional<T> result;
+      do {
+        result = runStep();
+      } while (result.isEmpty());
+      return result.get();
+    }
+  }
 
   /** A pass over retained tiles, between whose steps commands can be applied. */
   interface TileCursor {
@@ -217,11 +233,21 @@ public interface Catalog {
   List<TileRecord> listLiveTiles(String dataset, long afterVersion, int limit);
 
   /**
-   * Returns one page of a query's tiles. Fails with UNAVAILABLE if this member has not reached the
-   * snapshot, and with INVALID_QUERY if tiles of the snapshot have been purged, and with CONFLICT
-   * if files of the layout have been released.
+   * Starts to list one page of a query's tiles. This call and each step fail with UNAVAILABLE if
+   * this member has not reached the snapshot, and with INVALID_QUERY if tiles of the snapshot have
+   * been purged. A step fails with CONFLICT if files of the layout have been released.
    */
-  TilePage listTiles(ListTilesRequest request);
+  StepwiseRead<TilePage> startListing(ListTilesRequest request);
+
+  /** Runs all steps of {@link #startListing}. */
+  default TilePage listTiles(ListTilesRequest request) {
+    return startListing(request).runAllSteps();
+  }
+
+  /**
+   * Starts to compute {@code AcceptQuery.footprint_radii}; {@code spec} is created without them.
+   */
+  StepwiseRead<FootprintRadii> startRadiusScan(QuerySpec spec);
 
   /**
    * Counts the retained tiles that pass the filter, in time linear in the distinct replica sets.
@@ -249,8 +275,8 @@ public interface Catalog {
   ReplicaSetWatcher createReplicaSetWatcher();
 
   /**
-   * Estimates the heap of the retained tiles and segments, and of the segments that compacting the
-   * tiles into files of {@code segmentBytes} would add.
+   * Estimates the heap of the datasets, their retained tiles and their segments, and of the
+   * segments that compacting the tiles into files of {@code segmentBytes} would add.
    */
   long estimateHeapBytes(long segmentBytes);
 

@@ -19,26 +19,40 @@ public final class CatalogSnapshot implements ReplicatedState.Snapshot {
 
   private final int featureLevel;
   private final byte[] header;
-  private final List<Frame> frames;
 
-  CatalogSnapshot(int featureLevel, List<Frame> frames) {
+  /** The groups spare the event loop a copy of the references to millions of segments. */
+  private final List<List<? extends Frame>> frameGroups;
+
+  CatalogSnapshot(int featureLevel, List<List<? extends Frame>> frameGroups) {
     header = SnapshotFrames.encodeHeader(featureLevel);
     this.featureLevel = featureLevel;
-    this.frames = frames;
+    this.frameGroups = frameGroups;
   }
 
   @Override
   public void writeTo(OutputStream output) throws IOException {
     output.write(header);
-    for (Frame frame : frames) {
-      SnapshotFrames.writeFrame(output, frame.encodeFrame(featureLevel));
+    for (List<? extends Frame> group : frameGroups) {
+      for (Frame frame : group) {
+        SnapshotFrames.writeFrame(output, frame.encodeFrame(featureLevel));
+      }
     }
+  }
+
+  /** Returns the number of bytes of {@link #writeTo}, and takes most of its CPU time. */
+  public long computeLength() {
+    return header.length
+        + frameGroups.stream()
+            .flatMap(List::stream)
+            .mapToLong(
+                frame -> SnapshotFrames.PREFIX_BYTES + frame.encodeFrame(featureLevel).length)
+            .sum();
   }
 
   /** Returns the bytes of {@link #writeTo}, of which it holds one frame at a time. */
   @SuppressWarnings("JdkObsolete") // SequenceInputStream takes no Iterator.
   public InputStream openStream() {
-    Iterator<Frame> remaining = frames.iterator();
+    Iterator<Frame> remaining = frameGroups.stream().<Frame>flatMap(List::stream).iterator();
     Enumeration<InputStream> parts =
         new Enumeration<>() {
           private boolean isAtHeader = true;

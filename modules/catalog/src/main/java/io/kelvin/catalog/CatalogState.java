@@ -17,6 +17,7 @@ import io.kelvin.protocol.proto.CommitTile;
 import io.kelvin.protocol.proto.DatasetRecord;
 import io.kelvin.protocol.proto.Expire;
 import io.kelvin.protocol.proto.FileLayout;
+import io.kelvin.protocol.proto.FootprintRadii;
 import io.kelvin.protocol.proto.LayoutRecord;
 import io.kelvin.protocol.proto.Lineage;
 import io.kelvin.protocol.proto.ListTilesRequest;
@@ -40,6 +41,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
@@ -51,6 +53,7 @@ import java.util.stream.IntStream;
 /** The catalog's state machine. Its state is a function of the applied commands alone. */
 public final class CatalogState implements Catalog, ReplicatedState<Command, CommandResult> {
   private final int pageTileCount;
+  private Executor indexer = Runnable::run;
   private CatalogTables tables = new CatalogTables();
   private LongConsumer generationListener = _ -> {};
 
@@ -261,6 +264,11 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
     generationListener = listener;
   }
 
+  /** Makes {@link #readSnapshot} do a part of its work on {@code executor}, and wait for that. */
+  public void setIndexer(Executor executor) {
+    indexer = executor;
+  }
+
   private void reportGeneration() {
     if (getGenerationId() != 0) {
       generationListener.accept(getGenerationId());
@@ -293,7 +301,7 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
 
   @Override
   public Runnable readSnapshot(InputStream input) throws IOException {
-    CatalogTables restored = CatalogTables.read(input);
+    CatalogTables restored = CatalogTables.read(input, indexer);
     return () -> {
       tables = restored;
       reportGeneration();
@@ -556,7 +564,7 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
 
   @Override
   public List<TileRecord> listLiveTiles(String dataset, long afterVersion, int limit) {
-    return findTiles(dataset, afterVersion, limit, _ -> true, Tile::isLive).stream()
+    return findTiles(dataset, afterVersion, limit, RowBlock::hasLiveRows, Tile::isLive).stream()
         .map(tables.tiles::toRecord)
         .toList();
   }
@@ -611,8 +619,17 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
   }
 
   @Override
-  public TilePage listTiles(ListTilesRequest request) {
-    return tables.tileSelector.listTiles(request, pageTileCount);
+  public StepwiseRead<TilePage> startListing(ListTilesRequest request) {
+    return startListing(request, WorkBudget.STEP_ROW_COUNT);
+  }
+
+  StepwiseRead<TilePage> startListing(ListTilesRequest request, int stepRowCount) {
+    return tables.tileSelector.startListing(request, pageTileCount, stepRowCount);
+  }
+
+  @Override
+  public StepwiseRead<FootprintRadii> startRadiusScan(QuerySpec spec) {
+    return new RadiusScan(tables.tiles, spec);
   }
 
   @Override
@@ -805,6 +822,9 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
       spec.setDataset(command.getDataset()).setLayoutVersion(dataset.files().getVersion());
     }
     dataset.summary().addStats(command.getVariableNamesList(), spec);
+    if (command.hasFootprintRadii()) {
+      RadiusScan.narrowRadii(dataset, command.getFootprintRadii(), spec);
+    }
     return spec.build();
   }
 

@@ -10,6 +10,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 
 /**
  * Everything that the catalog stores, and its snapshot format. The {@link SnapshotFrames frames} of
@@ -53,22 +56,26 @@ final class CatalogTables {
     changes.save(stored);
     blobIds.save(stored);
     nodes.save(stored);
-    tiles.getReplicaSets().save(stored);
+    StoredCatalog withoutReplicaSets = stored.build();
+    List<int[]> replicaSets = tiles.getReplicaSets().captureSets();
 
-    List<CatalogSnapshot.Frame> frames = new ArrayList<>();
-    frames.add(createFrame(stored.build()));
-    queryRecords.forEach(query -> frames.add(createFrame(query)));
+    List<List<? extends CatalogSnapshot.Frame>> frameGroups = new ArrayList<>();
+    CatalogSnapshot.Frame firstFrame =
+        _ -> ReplicaSets.save(replicaSets, withoutReplicaSets.toBuilder()).build().toByteArray();
+    frameGroups.add(List.of(firstFrame));
+    frameGroups.add(queryRecords.stream().map(CatalogTables::createFrame).toList());
     for (Dataset dataset : tiles.getDatasets().values()) {
       StoredDataset.Builder header =
           dataset.summary().save().setSegmentCount(dataset.blocks().size());
       if (dataset.files().getVersion() != 0) {
         header.setFileLayout(dataset.files().save());
       }
-      frames.add(createFrame(header.build()));
-      dataset.blocks().values().forEach(owner -> frames.add(owner.block().capture()));
-      dataset.files().getSegments().copyTo(frames);
+      frameGroups.add(List.of(createFrame(header.build())));
+      frameGroups.add(
+          dataset.blocks().values().stream().map(owner -> owner.block().capture()).toList());
+      dataset.files().getSegments().copyLeavesTo(frameGroups);
     }
-    return new CatalogSnapshot(nodes.getFeatureLevel(), frames);
+    return new CatalogSnapshot(nodes.getFeatureLevel(), frameGroups);
   }
 
   private static CatalogSnapshot.Frame createFrame(MessageLite message) {
@@ -77,6 +84,11 @@ final class CatalogTables {
 
   /** Reads a snapshot; fails with CORRUPT_DATA if it is damaged or of another format version. */
   static CatalogTables read(InputStream input) throws IOException {
+    return read(input, Runnable::run);
+  }
+
+  /** {@code indexer} builds the indexes of positions, which are 40% of the work, block by block. */
+  static CatalogTables read(InputStream input, Executor indexer) throws IOException {
     SnapshotFrames.readHeader(input);
     StoredCatalog stored = StoredCatalog.parseFrom(SnapshotFrames.readFrame(input));
     CatalogTables tables = new CatalogTables();
@@ -93,19 +105,31 @@ final class CatalogTables {
     for (int index = 0; index < stored.getQueryCount(); index++) {
       tables.queries.putQuery(QueryRecord.parseFrom(SnapshotFrames.readFrame(input)));
     }
+    CompletableFuture<?>[] indexed = {CompletableFuture.completedFuture(null)};
     for (int index = 0; index < stored.getDatasetCount(); index++) {
-      StoredDataset storedDataset = StoredDataset.parseFrom(SnapshotFrames.readFrame(input));
-      Dataset dataset = new Dataset(new DatasetSummary(storedDataset));
-      dataset.files().load(storedDataset.getFileLayout());
-      for (int block = 0; block < storedDataset.getSegmentCount(); block++) {
-        tables.tiles.loadBlock(dataset, RowBlock.decode(SnapshotFrames.readFrame(input)));
-      }
-      for (int segment = 0; segment < storedDataset.getFileLayout().getSegmentCount(); segment++) {
-        StoredSegment storedSegment = StoredSegment.parseFrom(SnapshotFrames.readFrame(input));
-        tables.tiles.getSegments().addSegment(dataset, new Segment(storedSegment));
-      }
+      tables.readDataset(
+          input,
+          block ->
+              indexed[0] =
+                  indexed[0].thenRunAsync(() -> tables.tiles.indexPositions(block), indexer));
     }
     SnapshotFrames.readEnd(input);
+    indexed[0].join();
     return tables;
+  }
+
+  private void readDataset(InputStream input, Consumer<Dataset.NumberedBlock> blockListener)
+      throws IOException {
+    StoredDataset stored = StoredDataset.parseFrom(SnapshotFrames.readFrame(input));
+    Dataset dataset = new Dataset(new DatasetSummary(stored));
+    dataset.files().load(stored.getFileLayout());
+    for (int block = 0; block < stored.getSegmentCount(); block++) {
+      blockListener.accept(
+          tiles.loadBlock(dataset, RowBlock.decode(SnapshotFrames.readFrame(input))));
+    }
+    for (int segment = 0; segment < stored.getFileLayout().getSegmentCount(); segment++) {
+      StoredSegment storedSegment = StoredSegment.parseFrom(SnapshotFrames.readFrame(input));
+      tiles.getSegments().addSegment(dataset, new Segment(storedSegment));
+    }
   }
 }

@@ -4,6 +4,8 @@ import java.util.Collection;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +19,13 @@ record Dataset(
   record NumberedBlock(int number, Dataset dataset, RowBlock block) {
     int getHandle(int row) {
       return number << RowBlock.CAPACITY_LOG2 | row;
+    }
+
+    /** Returns the retained tiles above {@code afterVersion}, in order of version. */
+    Stream<Tile> streamTiles(long afterVersion) {
+      return IntStream.range(block.findRow(afterVersion + 1), block.getRowCount())
+          .filter(row -> !block.isPurged(row))
+          .mapToObj(row -> new Tile(this, row));
     }
   }
 
@@ -35,6 +44,11 @@ record Dataset(
     boolean isRetained =
         row < block.getRowCount() && block.getVersion(row) == version && !block.isPurged(row);
     return isRetained ? new Tile(entry.getValue(), row) : null;
+  }
+
+  /** Returns the retained tiles above {@code afterVersion}, in order of version. */
+  Stream<Tile> streamTiles(long afterVersion) {
+    return getBlocksFrom(afterVersion).stream().flatMap(owner -> owner.streamTiles(afterVersion));
   }
 
   /** Returns, in order, the blocks that can have a row with at least {@code version}. */

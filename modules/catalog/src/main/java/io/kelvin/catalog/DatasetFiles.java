@@ -15,10 +15,12 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The segments of one dataset, its retired files, and their totals. */
@@ -35,6 +37,12 @@ final class DatasetFiles {
     long minMemberVersion = Long.MAX_VALUE;
     long maxMemberVersion;
     @Nullable Bounds bounds;
+
+    boolean spansAny(long[] ascendingVersions) {
+      int position = Arrays.binarySearch(ascendingVersions, minMemberVersion);
+      int index = position >= 0 ? position : -position - 1;
+      return index < ascendingVersions.length && ascendingVersions[index] <= maxMemberVersion;
+    }
 
     void putSegment(Segment segment) {
       segments.addSegment(segment);
@@ -60,6 +68,11 @@ final class DatasetFiles {
   private final Map<Long, Long> retiredVersionsByTile = new HashMap<>();
   private final FileLayout.Builder totals = FileLayout.newBuilder();
   private long oldestVersion;
+
+  /** The segments of the tiles of one range are found with one search. */
+  static long getMemberRange(long memberVersion) {
+    return memberVersion >> MEMBER_RANGE_LOG2;
+  }
 
   long getVersion() {
     return totals.getVersion();
@@ -115,11 +128,9 @@ final class DatasetFiles {
    * visitor}, with those versions. The visitor may replace the segment.
    */
   void visitSegmentsOf(long[] memberVersions, BiConsumer<Segment, List<Long>> visitor) {
-    long minVersion = memberVersions[0];
-    long maxVersion = memberVersions[memberVersions.length - 1];
     NavigableMap<Long, Batch> batches = new TreeMap<>();
     Arrays.stream(memberVersions)
-        .map(version -> version >> MEMBER_RANGE_LOG2)
+        .map(DatasetFiles::getMemberRange)
         .distinct()
         .forEach(
             range ->
@@ -127,9 +138,7 @@ final class DatasetFiles {
                     batchesByMemberRange.getOrDefault(range, Collections.emptyNavigableMap())));
     List<Map.Entry<Segment, List<Long>>> matches =
         batches.values().stream()
-            .filter(
-                batch ->
-                    batch.minMemberVersion <= maxVersion && minVersion <= batch.maxMemberVersion)
+            .filter(batch -> batch.spansAny(memberVersions))
             .flatMap(batch -> batch.segments.streamSegments())
             .<Map.Entry<Segment, List<Long>>>mapMulti(
                 (segment, consumer) -> {
@@ -143,23 +152,35 @@ final class DatasetFiles {
   }
 
   /**
-   * Returns the layout's segments that intersect {@code grid} and have a member of the snapshot.
+   * Visits the layout's segments that intersect {@code grid} and have a member of the snapshot,
+   * from the swap {@code firstSwapVersion} on. Returns the next swap if {@code budget} runs out.
    */
-  List<Segment> selectSegments(Grid grid, long snapshotVersion, long layoutVersion) {
-    List<Segment> selected = new ArrayList<>();
-    for (Batch batch : batchesByVersion.headMap(layoutVersion, true).values()) {
+  OptionalLong selectSegments(
+      Grid grid,
+      long snapshotVersion,
+      long layoutVersion,
+      long firstSwapVersion,
+      WorkBudget budget,
+      Consumer<Segment> visitor) {
+    Consumer<Segment> filteredVisitor =
+        segment -> {
+          if (segment.isInLayout(layoutVersion)
+              && segment.hasMemberBetween(0, snapshotVersion, snapshotVersion)) {
+            visitor.accept(segment);
+          }
+        };
+    for (Map.Entry<Long, Batch> entry :
+        batchesByVersion.subMap(firstSwapVersion, true, layoutVersion, true).entrySet()) {
+      if (budget.isExhausted()) {
+        return OptionalLong.of(entry.getKey());
+      }
+      budget.chargeRows(1);
+      Batch batch = entry.getValue();
       if (batch.bounds != null && grid.intersects(batch.bounds)) {
-        batch.segments.visitSegments(
-            grid,
-            segment -> {
-              if (segment.isInLayout(layoutVersion)
-                  && segment.hasMemberBetween(0, snapshotVersion, snapshotVersion)) {
-                selected.add(segment);
-              }
-            });
+        batch.segments.visitSegments(grid, budget, filteredVisitor);
       }
     }
-    return selected;
+    return OptionalLong.empty();
   }
 
   void addSegment(Segment segment) {
@@ -168,7 +189,7 @@ final class DatasetFiles {
     batch.putSegment(segment);
     long previousRange = -1;
     for (int index = 0; index < segment.getMemberCount(); index++) {
-      long range = segment.getMemberVersion(index) >> MEMBER_RANGE_LOG2;
+      long range = getMemberRange(segment.getMemberVersion(index));
       if (range != previousRange && batch.memberRanges.add(range)) {
         batchesByMemberRange
             .computeIfAbsent(range, _ -> new TreeMap<>())

@@ -5,6 +5,7 @@ import io.kelvin.protocol.RegionTree;
 import io.kelvin.protocol.proto.FileLayout;
 import java.util.Map;
 import java.util.WeakHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Derives each dataset's {@link RegionTree} from a sample of its files. The trees are soft state,
@@ -31,9 +32,19 @@ final class DatasetRegions {
       long segmentReadingCount,
       ByteString encoding) {}
 
+  /** The work of decoding a sampled file's sections, in rows. */
+  private static final int ROWS_PER_SAMPLE = 16;
+
+  /** Hashing a row's blob id takes this part of the time of testing its bounds. */
+  private static final int HASHES_PER_ROW = 4;
+
   private final Map<DatasetSummary, Entry> entries = new WeakHashMap<>();
 
-  ByteString getEncodedTree(Dataset dataset, int computeNodeCount) {
+  /** The queries that wait for a dataset's tree share its sampler. */
+  private final Map<DatasetSummary, Sampler> samplers = new WeakHashMap<>();
+
+  /** Returns null if {@code budget} runs out first; a later call continues the work. */
+  @Nullable ByteString tryGetEncodedTree(Dataset dataset, int computeNodeCount, WorkBudget budget) {
     DatasetSummary summary = dataset.summary();
     int minRegionCount = Math.max(MIN_REGION_COUNT, REGIONS_PER_NODE * computeNodeCount);
     FileLayout layout = dataset.files().toRecord();
@@ -47,13 +58,22 @@ final class DatasetRegions {
                         entry.readingCount() - summary.getReadingCount(),
                         layout.getSegmentReadingCount() - entry.segmentReadingCount()))
             > MAX_CHANGED_FRACTION * (double) entry.readingCount()) {
+      Sampler sampler = samplers.get(summary);
+      if (sampler == null || sampler.isOutgrown(layout)) {
+        sampler = new Sampler(layout);
+        samplers.put(summary, sampler);
+      }
+      if (!sampler.sampleTiles(dataset, budget) || !sampler.sampleSegments(dataset, budget)) {
+        return null;
+      }
+      samplers.remove(summary);
       entry =
           new Entry(
               minRegionCount,
               summary.getReadingCount(),
               summary.getCumulativeReadingCount(),
               layout.getSegmentReadingCount(),
-              sampleUnits(dataset, layout).encode(minRegionCount));
+              sampler.builder.encode(minRegionCount));
       entries.put(summary, entry);
     }
     return entry.encoding();
@@ -62,30 +82,73 @@ final class DatasetRegions {
   /**
    * Samples by hash, so that a later sample, or another coordinator's, has mostly the same files.
    */
-  private static RegionTree.Builder sampleUnits(Dataset dataset, FileLayout layout) {
-    RegionTree.Builder builder = new RegionTree.Builder();
-    TileUnits units = new TileUnits();
-    long tileInterval = getSamplingInterval(layout.getUncompactedTileCount());
-    for (Dataset.NumberedBlock owner : dataset.blocks().values()) {
-      for (int row = 0; owner.block().hasFiles() && row < owner.block().getRowCount(); row++) {
-        if (owner.block().hasFile(row) && isSampled(owner.block().getBlobId(row), tileInterval)) {
-          Tile tile = new Tile(owner, row);
-          if (tile.awaitsCompaction()) {
-            addUnits(builder, units, tile, tileInterval);
+  private static final class Sampler {
+    final RegionTree.Builder builder = new RegionTree.Builder();
+    private final TileUnits units = new TileUnits();
+    private final long tileInterval;
+    private final long segmentInterval;
+    private long nextVersion;
+    private long nextSegmentId = Long.MIN_VALUE;
+
+    Sampler(FileLayout layout) {
+      tileInterval = getSamplingInterval(layout.getUncompactedTileCount());
+      segmentInterval = getSamplingInterval(layout.getSegmentCount());
+    }
+
+    /** Returns true for a sampler that was abandoned when the dataset was far smaller. */
+    boolean isOutgrown(FileLayout layout) {
+      return getSamplingInterval(layout.getUncompactedTileCount()) > 2 * tileInterval
+          || getSamplingInterval(layout.getSegmentCount()) > 2 * segmentInterval;
+    }
+
+    /** Returns false if {@code budget} runs out first. */
+    boolean sampleTiles(Dataset dataset, WorkBudget budget) {
+      for (Dataset.NumberedBlock owner : dataset.getBlocksFrom(nextVersion)) {
+        RowBlock block = owner.block();
+        int firstRow = block.findRow(nextVersion);
+        if (!block.hasFiles() || firstRow == block.getRowCount()) {
+          continue;
+        }
+        if (budget.isExhausted()) {
+          nextVersion = block.getVersion(firstRow);
+          return false;
+        }
+        budget.chargeRows(block.getRowCount() / HASHES_PER_ROW);
+        for (int row = firstRow; row < block.getRowCount(); row++) {
+          if (block.hasFile(row) && isSampled(block.getBlobId(row), tileInterval)) {
+            Tile tile = new Tile(owner, row);
+            if (tile.awaitsCompaction()) {
+              addUnits(tile, tileInterval, budget);
+            }
           }
         }
       }
+      nextVersion = Long.MAX_VALUE;
+      return true;
     }
-    long segmentInterval = getSamplingInterval(layout.getSegmentCount());
-    dataset
-        .files()
-        .getSegments()
-        .streamSegments()
-        .filter(
-            segment ->
-                segment.getRetiredVersion() == 0 && isSampled(segment.getBlobId(), segmentInterval))
-        .forEach(segment -> addUnits(builder, units, segment, segmentInterval));
-    return builder;
+
+    /** Returns false if {@code budget} runs out first. */
+    boolean sampleSegments(Dataset dataset, WorkBudget budget) {
+      for (Segment segment : dataset.files().getSegments().getSegmentsFrom(nextSegmentId)) {
+        if (budget.isExhausted()) {
+          nextSegmentId = segment.getBlobId();
+          return false;
+        }
+        budget.chargeRows(WorkBudget.ROWS_PER_SEGMENT);
+        if (segment.getRetiredVersion() == 0 && isSampled(segment.getBlobId(), segmentInterval)) {
+          addUnits(segment, segmentInterval, budget);
+        }
+      }
+      return true;
+    }
+
+    private void addUnits(SectionedFile file, long interval, WorkBudget budget) {
+      budget.chargeRows(ROWS_PER_SAMPLE);
+      units.visitUnits(
+          file,
+          (key, readingCount) -> builder.addUnit(key, readingCount * interval),
+          (_, _, _, _, _, _) -> {});
+    }
   }
 
   private static long getSamplingInterval(long fileCount) {
@@ -94,13 +157,5 @@ final class DatasetRegions {
 
   private static boolean isSampled(long blobId, long interval) {
     return (RegionTree.computeHash(blobId) & (interval - 1)) == 0;
-  }
-
-  private static void addUnits(
-      RegionTree.Builder builder, TileUnits units, SectionedFile file, long interval) {
-    units.visitUnits(
-        file,
-        (key, readingCount) -> builder.addUnit(key, readingCount * interval),
-        (_, _, _, _, _, _) -> {});
   }
 }

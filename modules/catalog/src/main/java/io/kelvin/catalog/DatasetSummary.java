@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -38,12 +39,21 @@ import org.jspecify.annotations.Nullable;
 final class DatasetSummary {
   private static final long MAX_UINT32 = 0xffff_ffffL;
 
+  /** The empty tables of a dataset, and of one of its variables. */
+  private static final int DATASET_HEAP_BYTES = 2048;
+
+  private static final int VARIABLE_HEAP_BYTES = 1536;
+  private static final int TRANSITION_HEAP_BYTES = 24;
+
   private static final class Variable {
     /** Of every tile that ever had the variable. */
     VariableStats stats;
 
     final VariableHistory history;
     long liveTileCount;
+
+    /** The variable's part of {@link #tableHeapBytes}. */
+    long chargedBytes;
 
     /** The ascending versions at which the variable alternately appeared and disappeared. */
     final List<Long> transitionVersions = new ArrayList<>();
@@ -62,6 +72,9 @@ final class DatasetSummary {
 
   private final DatasetRecord.Builder totals;
   private long cumulativeReadingCount;
+
+  /** Of the variables and the schemas. Any of their keys can differ from file to file. */
+  private long tableHeapBytes;
 
   /** Whether the live tiles have 2^32 readings or more; from the first tile that is not legacy. */
   private final Timeline<Boolean> exceedsUint32 = new Timeline<>();
@@ -99,6 +112,7 @@ final class DatasetSummary {
       variable.liveTileCount = storedVariable.getLiveTileCount();
       variable.transitionVersions.addAll(storedVariable.getTransitionVersionsList());
       variables.put(variable.stats.name(), variable);
+      updateCharge(variable);
     }
     stored
         .getCountPeriodsList()
@@ -118,6 +132,23 @@ final class DatasetSummary {
 
   String getName() {
     return totals.getName();
+  }
+
+  long estimateHeapBytes() {
+    return DATASET_HEAP_BYTES
+        + tableHeapBytes
+        + groups.estimateHeapBytes()
+        + legacyClasses.estimateHeapBytes()
+        + legacySourceSchemaIds.estimateHeapBytes();
+  }
+
+  private void updateCharge(Variable variable) {
+    tableHeapBytes -= variable.chargedBytes;
+    variable.chargedBytes =
+        VARIABLE_HEAP_BYTES
+            + variable.history.estimateHeapBytes()
+            + (long) variable.transitionVersions.size() * TRANSITION_HEAP_BYTES;
+    tableHeapBytes += variable.chargedBytes;
   }
 
   long getTileCount() {
@@ -176,6 +207,19 @@ final class DatasetSummary {
 
   List<String> getVariableNames(TileDetails tile) {
     return getSchema(tile).variableNames();
+  }
+
+  /**
+   * Returns an upper bound of the tile's values of a variable, which is infinite without a class.
+   */
+  double getClassMax(Tile tile, String name) {
+    TileDetails details = tile.getDetails();
+    int index = getVariableNames(details).indexOf(name);
+    return tile.isLive() && index >= 0 && details.positionHash().isPresent()
+        ? Objects.requireNonNull(variables.get(name))
+            .history
+            .getClassMax(details.classIds().get(index))
+        : Double.POSITIVE_INFINITY;
   }
 
   TileSchema getSchema(TileDetails tile) {
@@ -367,9 +411,30 @@ final class DatasetSummary {
     return units.isEmpty() ? "no units" : "the units \"" + units + "\"";
   }
 
-  /** Adds a live tile, and returns {@link TileDetails#classIds}. */
+  /** Returns the {@link TileDetails#omittedUnits} of a tile that is about to be added. */
+  SortedMap<Integer, String> findOmittedUnits(CommitTile tile) {
+    SortedMap<Integer, String> unitsByIndex = new TreeMap<>();
+    for (int index = 0; tile.hasPositionHash() && index < tile.getVariablesCount(); index++) {
+      VariableInfo info = tile.getVariables(index);
+      Variable variable = variables.get(info.getName());
+      if (variable != null && variable.history.exceedsEpochLimit(info.getUnits())) {
+        unitsByIndex.put(index, info.getUnits());
+      }
+    }
+    return unitsByIndex;
+  }
+
+  /**
+   * Adds a live tile, and returns {@link TileDetails#classIds}.
+   *
+   * @param omittedIndexes of the variables whose classes omit the epoch
+   */
   List<Integer> addTile(
-      CommitTile tile, @Nullable Bounds bounds, long version, long oldestVersion) {
+      CommitTile tile,
+      Set<Integer> omittedIndexes,
+      @Nullable Bounds bounds,
+      long version,
+      long oldestVersion) {
     if (tile.hasPositionHash()) {
       startCountHistory();
     }
@@ -400,11 +465,12 @@ final class DatasetSummary {
         variable.transitionVersions.add(version);
       }
       if (tile.hasPositionHash()) {
-        classIds.add(variable.history.addTile(stats));
+        classIds.add(variable.history.addTile(stats, omittedIndexes.contains(classIds.size())));
       } else {
         variable.history.addLegacyTile(stats);
       }
       variable.history.recordPeriod(version, oldestVersion);
+      updateCharge(variable);
     }
     return classIds;
   }
@@ -438,9 +504,10 @@ final class DatasetSummary {
     recordReadingCount(nextVersion, oldestVersion);
     List<Integer> classIds = new ArrayList<>();
     for (VariableInfo info : infos) {
-      VariableHistory history = Objects.requireNonNull(variables.get(info.getName())).history;
-      classIds.add(history.classifyLegacyTile(StatsMessages.fromMessage(info)));
-      history.recordPeriod(nextVersion, oldestVersion);
+      Variable variable = Objects.requireNonNull(variables.get(info.getName()));
+      classIds.add(variable.history.classifyLegacyTile(StatsMessages.fromMessage(info)));
+      variable.history.recordPeriod(nextVersion, oldestVersion);
+      updateCharge(variable);
     }
     legacyClasses.addTile(tile.getVersion(), classIds);
   }
@@ -458,7 +525,7 @@ final class DatasetSummary {
       Variable variable = Objects.requireNonNull(variables.get(names.get(index)));
       variable.history.recordMixedLegacyUnits(endVersion);
       if (tile.positionHash().isPresent()) {
-        variable.history.removeTile(tile.classIds().get(index));
+        variable.history.removeTile(tile.classIds().get(index), tile.omittedUnits().get(index));
       } else {
         variable.history.removeLegacyTile(
             legacyClassIds == null ? null : legacyClassIds.get(index));
@@ -467,6 +534,7 @@ final class DatasetSummary {
       if (--variable.liveTileCount == 0) {
         variable.transitionVersions.add(endVersion);
       }
+      updateCharge(variable);
     }
   }
 
@@ -498,6 +566,7 @@ final class DatasetSummary {
         schema,
         _ -> {
           schemas.add(schema);
+          tableHeapBytes += schema.estimateHeapBytes();
           return schemas.size() - 1;
         });
   }

@@ -13,18 +13,30 @@ import java.util.TreeMap;
 final class DuplicateGroups {
   static final long NO_GROUP = 0;
 
+  /** A member without the characters of its id. */
+  private static final int MEMBER_HEAP_BYTES = 104;
+
   private final Map<String, Long> groupIdsByTileId = new TreeMap<>();
+  private long heapBytes;
+
+  long estimateHeapBytes() {
+    return heapBytes;
+  }
 
   long getGroupId(String tileId) {
     return groupIdsByTileId.getOrDefault(tileId, NO_GROUP);
   }
 
   void addMember(String tileId, long groupId) {
-    groupIdsByTileId.put(tileId, groupId);
+    if (groupIdsByTileId.put(tileId, groupId) == null) {
+      heapBytes += MEMBER_HEAP_BYTES + tileId.length();
+    }
   }
 
   void removeMember(String tileId) {
-    groupIdsByTileId.remove(tileId);
+    if (groupIdsByTileId.remove(tileId) != null) {
+      heapBytes -= MEMBER_HEAP_BYTES + tileId.length();
+    }
   }
 
   List<StoredGroupMember> save() {

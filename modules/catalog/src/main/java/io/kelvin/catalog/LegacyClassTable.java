@@ -10,8 +10,17 @@ import org.jspecify.annotations.Nullable;
 
 /** The class ids of a dataset's live legacy tiles by version, since their records are immutable. */
 final class LegacyClassTable {
+  private static final int ENTRY_HEAP_BYTES = 64;
+  private static final int ID_HEAP_BYTES = 8;
+
   private final Map<Long, List<Integer>> classIdsByVersion = new TreeMap<>();
   private final Map<List<Integer>, List<Integer>> distinctClassIds = new HashMap<>();
+
+  private long distinctHeapBytes;
+
+  long estimateHeapBytes() {
+    return (long) classIdsByVersion.size() * ENTRY_HEAP_BYTES + distinctHeapBytes;
+  }
 
   boolean containsTile(long version) {
     return classIdsByVersion.containsKey(version);
@@ -22,6 +31,9 @@ final class LegacyClassTable {
   }
 
   void addTile(long version, List<Integer> classIds) {
+    if (!distinctClassIds.containsKey(classIds)) {
+      distinctHeapBytes += ENTRY_HEAP_BYTES + (long) classIds.size() * ID_HEAP_BYTES;
+    }
     classIdsByVersion.put(
         version, distinctClassIds.computeIfAbsent(List.copyOf(classIds), ids -> ids));
   }

@@ -4,6 +4,7 @@ import io.kelvin.catalog.Dataset.NumberedBlock;
 import io.kelvin.protocol.proto.TileRecord;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -14,9 +15,6 @@ import java.util.function.Supplier;
  */
 final class ReplicaCursor implements Catalog.TileCursor {
   private static final int MAX_SCANNED_ROW_COUNT = 1 << 19;
-
-  /** The time to visit a segment, in rows. */
-  private static final int ROWS_PER_SEGMENT = 8;
 
   /** Supplies the current table, which an installed snapshot can replace between two steps. */
   private final Supplier<TileTable> tableSupplier;
@@ -41,6 +39,7 @@ final class ReplicaCursor implements Catalog.TileCursor {
     TileTable table = tableSupplier.get();
     IntPredicate isSelectedSet = table.getReplicaSets().memoize(filter);
     int scannedCount = 0;
+    WorkBudget segmentBudget = new WorkBudget(2 * WorkBudget.STEP_ROW_COUNT);
     for (Dataset dataset : table.getDatasets().tailMap(datasetName, true).values()) {
       if (!dataset.summary().getName().equals(datasetName)) {
         datasetName = dataset.summary().getName();
@@ -62,15 +61,20 @@ final class ReplicaCursor implements Catalog.TileCursor {
         }
       }
       nextVersion = Long.MAX_VALUE;
-      for (Segment segment : dataset.files().getSegments().getSegmentsFrom(nextSegmentId)) {
-        scannedCount += ROWS_PER_SEGMENT;
-        if (records.size() >= limit || scannedCount > MAX_SCANNED_ROW_COUNT) {
-          nextSegmentId = segment.getBlobId();
-          return records;
-        }
-        if (isSelectedSet.test(segment.getReplicaSetId())) {
-          records.add(table.getSegments().toFileRecord(segment));
-        }
+      OptionalLong next =
+          dataset
+              .files()
+              .getSegments()
+              .scanReplicaSets(
+                  nextSegmentId,
+                  isSelectedSet,
+                  segmentBudget,
+                  segment ->
+                      records.size() < limit
+                          && records.add(table.getSegments().toFileRecord(segment)));
+      if (next.isPresent()) {
+        nextSegmentId = next.getAsLong();
+        return records;
       }
     }
     isDone = true;

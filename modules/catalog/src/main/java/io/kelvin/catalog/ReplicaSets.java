@@ -1,7 +1,6 @@
 package io.kelvin.catalog;
 
 import io.kelvin.protocol.proto.StoredCatalog;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -17,7 +16,10 @@ final class ReplicaSets {
   /** A set of three nodes, with its entries in the list, the index and the counts. */
   private static final int HEAP_BYTES_PER_SET = 56;
 
-  private final List<int[]> sets = new ArrayList<>();
+  /** By id. An element below {@link #setCount} never changes, so a snapshot shares the array. */
+  private int[][] sets = new int[16][];
+
+  private int setCount;
   private final HandleIndex index = new HandleIndex();
   private final ReplicaSetChanges changes = new ReplicaSetChanges();
   private int[] tileCounts = new int[16];
@@ -32,20 +34,21 @@ final class ReplicaSets {
       polynomial = polynomial * 65_599 + nodeNumber;
     }
     int hash = Hashes.hashBlobId(polynomial);
-    int id = index.find(hash, candidate -> Arrays.equals(sets.get(candidate), nodeNumbers));
+    int id = index.find(hash, candidate -> Arrays.equals(sets[candidate], nodeNumbers));
     if (id == HandleIndex.ABSENT) {
-      id = sets.size();
-      sets.add(nodeNumbers);
+      id = setCount++;
       index.add(hash, id);
       if (id == tileCounts.length) {
         tileCounts = Arrays.copyOf(tileCounts, id * 2);
+        sets = Arrays.copyOf(sets, id * 2);
       }
+      sets[id] = nodeNumbers;
     }
     return id;
   }
 
   int[] getNodeNumbers(int id) {
-    return sets.get(id);
+    return sets[id];
   }
 
   /** Records that {@code delta} more tiles of {@code length} bytes have the set {@code id}. */
@@ -53,7 +56,7 @@ final class ReplicaSets {
     usedSetCount += Integer.signum(tileCounts[id] + delta) - Integer.signum(tileCounts[id]);
     tileCounts[id] += delta;
     changes.addChange(id, delta);
-    for (int nodeNumber : sets.get(id)) {
+    for (int nodeNumber : sets[id]) {
       if (nodeNumber >= replicaCountsByNode.length) {
         replicaCountsByNode = Arrays.copyOf(replicaCountsByNode, 2 * nodeNumber + 1);
         replicaBytesByNode = Arrays.copyOf(replicaBytesByNode, 2 * nodeNumber + 1);
@@ -73,14 +76,14 @@ final class ReplicaSets {
   }
 
   long estimateHeapBytes() {
-    return (long) sets.size() * HEAP_BYTES_PER_SET;
+    return (long) setCount * HEAP_BYTES_PER_SET;
   }
 
   /** Passes each set that a tile has to {@code visitor}, with its number of tiles. */
   void visitSets(ObjIntConsumer<int[]> visitor) {
-    for (int id = 0; id < sets.size(); id++) {
+    for (int id = 0; id < setCount; id++) {
       if (tileCounts[id] > 0) {
-        visitor.accept(sets.get(id), tileCounts[id]);
+        visitor.accept(sets[id], tileCounts[id]);
       }
     }
   }
@@ -101,22 +104,28 @@ final class ReplicaSets {
 
   /** Returns a predicate on set ids that evaluates {@code filter} at most once for each. */
   IntPredicate memoize(Predicate<int[]> filter) {
-    byte[] signs = new byte[sets.size()];
+    byte[] signs = new byte[setCount];
     return id -> {
       if (signs[id] == 0) {
-        signs[id] = (byte) (filter.test(sets.get(id)) ? 1 : -1);
+        signs[id] = (byte) (filter.test(sets[id]) ? 1 : -1);
       }
       return signs[id] > 0;
     };
   }
 
-  void save(StoredCatalog.Builder stored) {
+  /** Returns the present sets, which any thread can read later. */
+  List<int[]> captureSets() {
+    return Arrays.asList(sets).subList(0, setCount);
+  }
+
+  static StoredCatalog.Builder save(List<int[]> sets, StoredCatalog.Builder stored) {
     for (int[] set : sets) {
       stored.addReplicaSetSizes(set.length);
       for (int nodeNumber : set) {
         stored.addReplicaNodeNumbers(nodeNumber);
       }
     }
+    return stored;
   }
 
   void load(StoredCatalog stored) {

@@ -43,6 +43,7 @@ final class RowBlock {
   private int rowCount;
   private int purgedCount;
   private int fileCount;
+  private int endedCount;
   private long[] versions = NO_VALUES;
   private long[] blobIds = NO_VALUES;
   private long[] boxes = NO_VALUES;
@@ -158,6 +159,10 @@ final class RowBlock {
     return TileDetails.decodeLength(records.openRecord(row));
   }
 
+  int getSchemaId(int row) {
+    return TileDetails.decodeSchemaId(records.openRecord(row));
+  }
+
   /** Passes each section of the row to {@code visitor}, and returns the tile's index length. */
   int visitSections(int row, SectionedFile.SectionVisitor visitor) {
     return TileDetails.decodeSections(records.openRecord(row), minTimes[row], visitor);
@@ -178,6 +183,10 @@ final class RowBlock {
     return row < endVersions.length ? endVersions[row] : 0;
   }
 
+  boolean hasLiveRows() {
+    return endedCount < rowCount;
+  }
+
   /** Returns the hash of the id of the request that deleted the row, or 0. */
   long getEndRequestHash(int row) {
     return row < endRequestHashes.length ? endRequestHashes[row] : 0;
@@ -190,6 +199,7 @@ final class RowBlock {
       endVersions = Arrays.copyOf(endVersions, length);
       endRequestHashes = Arrays.copyOf(endRequestHashes, length);
     }
+    endedCount += endVersions[row] == 0 ? 1 : 0;
     endVersions[row] = endVersion;
     endRequestHashes[row] = endRequestHash;
   }
@@ -275,10 +285,15 @@ final class RowBlock {
     }
   }
 
-  /** Sets the bits of the rows that intersect {@code grid} and that the snapshot sees. */
-  void selectRows(Grid grid, long snapshotVersion, BitSet selectedRows) {
+  /**
+   * Sets the bits of the rows that intersect {@code grid} and that the snapshot sees, and returns
+   * the number of rows that it has tested.
+   */
+  int selectRows(Grid grid, long snapshotVersion, BitSet selectedRows) {
+    int[] testedCount = {0};
     IntConsumer testRow =
         row -> {
+          testedCount[0]++;
           long endVersion = getEndVersion(row);
           if (versions[row] <= snapshotVersion
               && (endVersion == 0 || endVersion > snapshotVersion)
@@ -294,6 +309,7 @@ final class RowBlock {
       searchIndex.visitCandidates(grid, testRow);
     }
     visitUnindexedRows(testRow);
+    return testedCount[0];
   }
 
   /** Visits the included live rows that {@link Overlap#intersects intersect} {@code bounds}. */
@@ -405,6 +421,7 @@ final class RowBlock {
     input.asLongBuffer().get(block.fingerprints);
     block.purgedCount = (int) IntStream.range(0, count).filter(block::isPurged).count();
     block.fileCount = (int) IntStream.range(0, count).filter(block::hasFile).count();
+    block.endedCount = (int) Arrays.stream(block.endVersions).filter(end -> end != 0).count();
     // Earlier releases kept those sections.
     block.mergeSections(
         IntStream.range(0, count).filter(row -> block.replicaSetIds[row] == RELEASED));

@@ -145,7 +145,12 @@ final class Segment implements SectionedFile, CatalogSnapshot.Frame {
     long[] changed = Arrays.copyOf(endVersions, getMemberCount());
     Arrays.fill(changed, endVersions.length, changed.length, LIVE);
     endVersionsByMember.forEach((member, endVersion) -> changed[findMember(member)] = endVersion);
-    return new Segment(this, retiredVersion, omitIfAllLive(changed), replicaSetId);
+    return withEndVersions(changed);
+  }
+
+  /** Takes ownership of {@code memberEndVersions}, which has one for each member. */
+  Segment withEndVersions(long[] memberEndVersions) {
+    return new Segment(this, retiredVersion, omitIfAllLive(memberEndVersions), replicaSetId);
   }
 
   /** Equal segments must have equal frames, whether or not they were loaded from a snapshot. */

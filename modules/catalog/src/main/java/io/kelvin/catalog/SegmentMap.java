@@ -8,10 +8,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Spliterator;
 import java.util.Spliterators;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SegmentMap {
   private static final int MAX_LEAF_LENGTH = 64;
+  private static final int ROWS_PER_SCANNED_LEAF = 8;
 
   /** A compaction numbers its segments region by region, so a leaf's bounds are narrow. */
   private static final class Leaf {
@@ -30,8 +34,20 @@ final class SegmentMap {
     /** Computed by the first search. */
     private @Nullable Bounds bounds;
 
+    /** Computed by the first scan of replicas, so that later ones load no other segment. */
+    private int @Nullable [] replicaSetIds;
+
     Leaf(Segment[] segments) {
       this.segments = segments;
+    }
+
+    int[] getReplicaSetIds(WorkBudget budget) {
+      if (replicaSetIds == null) {
+        budget.chargeRows((long) segments.length * WorkBudget.ROWS_PER_SEGMENT);
+        replicaSetIds = new int[segments.length];
+        Arrays.setAll(replicaSetIds, index -> segments[index].getReplicaSetId());
+      }
+      return replicaSetIds;
     }
 
     boolean intersects(Grid grid) {
@@ -100,8 +116,9 @@ final class SegmentMap {
     }
   }
 
-  void copyTo(List<? super Segment> target) {
-    leaves.values().forEach(leaf -> target.addAll(Arrays.asList(leaf.segments)));
+  /** Adds one immutable list of segments per leaf to {@code target}. */
+  void copyLeavesTo(List<? super List<Segment>> target) {
+    leaves.values().forEach(leaf -> target.add(Arrays.asList(leaf.segments)));
   }
 
   Stream<Segment> streamSegments() {
@@ -109,9 +126,13 @@ final class SegmentMap {
   }
 
   /** Passes the segments that intersect {@code grid} to {@code visitor}. */
-  void visitSegments(Grid grid, Consumer<Segment> visitor) {
+  void visitSegments(Grid grid, WorkBudget budget, Consumer<Segment> visitor) {
     for (Leaf leaf : leaves.values()) {
-      if (leaf.intersects(grid)) {
+      boolean hadBounds = leaf.bounds != null;
+      boolean intersects = leaf.intersects(grid);
+      budget.chargeRows(
+          (intersects || !hadBounds ? leaf.segments.length : 1L) * WorkBudget.ROWS_PER_SEGMENT);
+      if (intersects) {
         for (Segment segment : leaf.segments) {
           Bounds bounds = segment.getBounds();
           if (bounds != null && grid.intersects(bounds)) {
@@ -120,6 +141,31 @@ final class SegmentMap {
         }
       }
     }
+  }
+
+  /**
+   * Passes the segments from {@code firstBlobId} on whose replica sets pass {@code setFilter} to
+   * {@code tryAdd}. Returns the next blob id if that returns false, or {@code budget} runs out.
+   */
+  OptionalLong scanReplicaSets(
+      long firstBlobId, IntPredicate setFilter, WorkBudget budget, Predicate<Segment> tryAdd) {
+    Long floorKey = leaves.floorKey(firstBlobId);
+    for (Map.Entry<Long, Leaf> entry :
+        (floorKey == null ? leaves : leaves.tailMap(floorKey)).entrySet()) {
+      Leaf leaf = entry.getValue();
+      if (budget.isExhausted()) {
+        return OptionalLong.of(Math.max(firstBlobId, entry.getKey()));
+      }
+      int[] setIds = leaf.getReplicaSetIds(budget);
+      budget.chargeRows(ROWS_PER_SCANNED_LEAF);
+      int start = entry.getKey() < firstBlobId ? countSegmentsBelow(leaf.segments, firstBlobId) : 0;
+      for (int index = start; index < setIds.length; index++) {
+        if (setFilter.test(setIds[index]) && !tryAdd.test(leaf.segments[index])) {
+          return OptionalLong.of(leaf.segments[index].getBlobId());
+        }
+      }
+    }
+    return OptionalLong.empty();
   }
 
   /** Unlike a stream of a tree's tail, this does not first count the tail. */

@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.LongPredicate;
-import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -135,40 +134,6 @@ final class SegmentTable {
             setEndVersions(
                 segment,
                 versions.stream().collect(Collectors.toMap(version -> version, endVersions::get))));
-  }
-
-  /**
-   * Removes and returns the segments in which no member counts after the purge. With {@code
-   * layoutVersion}, one that has chunks of a retained tile is retired at that version instead, so
-   * that only a release forgets it.
-   */
-  List<Segment> purgeMember(Tile member, @Nullable LongSupplier layoutVersion) {
-    List<Segment> removed = new ArrayList<>();
-    for (Segment segment : member.getFiles().findSegmentsOf(member.getVersion())) {
-      Segment changed = segment.withEndVersions(Map.of(member.getVersion(), Segment.PURGED));
-      if (changed.getLastEndVersion() != Segment.PURGED) {
-        replaceSegment(segment, changed);
-      } else if (layoutVersion == null || !hasOtherRetainedMember(segment, member)) {
-        removeSegment(segment);
-        removed.add(segment);
-      } else if (segment.getRetiredVersion() != 0) {
-        replaceSegment(segment, changed);
-      } else {
-        long version = layoutVersion.getAsLong();
-        member.getFiles().setVersion(version);
-        replaceSegment(segment, changed.withRetiredVersion(version));
-      }
-    }
-    return removed;
-  }
-
-  private static boolean hasOtherRetainedMember(Segment segment, Tile member) {
-    return IntStream.range(0, segment.getMemberCount())
-        .mapToLong(segment::getMemberVersion)
-        .anyMatch(
-            version ->
-                version != member.getVersion()
-                    && member.owner().dataset().findTile(version) != null);
   }
 
   /** Removes and returns the segments of a dataset that has no retained tile. */

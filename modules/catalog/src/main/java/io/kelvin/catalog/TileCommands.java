@@ -20,6 +20,7 @@ import io.kelvin.protocol.proto.TileRecord;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -27,6 +28,11 @@ import java.util.stream.IntStream;
 /** Applies the commands that add, delete, replicate and purge tiles. */
 final class TileCommands {
   private static final int MAX_PURGED_TILE_COUNT = 4096;
+
+  /** In pairs of a tile and a segment. A replay uses these two, so their values are frozen. */
+  private static final int MAX_PURGE_SEGMENT_WORK = 1 << 13;
+
+  private static final int SEGMENT_SEARCH_WORK = 1 << 10;
 
   private final TileTable tiles;
   private final VersionHistory history;
@@ -96,7 +102,9 @@ final class TileCommands {
     Tile latest = tiles.findLatest(commit.getDataset(), commit.getTileId());
     long version = history.incrementVersion(timeMillis);
     long oldestVersion = history.getOldestVersion();
-    Tile tile = tiles.add(commit, bounds, version, oldestVersion, nodeNumbers, latest);
+    Tile tile =
+        tiles.add(
+            commit, bounds, version, oldestVersion, nodeNumbers, latest, nodes.getFeatureLevel());
     TileRecord.Builder record = tiles.toRecord(tile).toBuilder();
     tiles.markEnded(endedTiles, version, oldestVersion, 0);
     for (Tile ended : endedTiles) {
@@ -268,20 +276,36 @@ final class TileCommands {
                 history.getVersion() == startVersion
                     ? history.incrementLayoutVersion()
                     : history.getVersion();
-    for (Tile tile; (tile = tiles.findPurgeable(oldestVersion)) != null; ) {
-      // Repacking a block takes milliseconds, so one command does only a few.
-      if (result.getPurgedTilesCount() >= MAX_PURGED_TILE_COUNT
-          || tiles.getRepackCount() > repackCount + 8) {
+    boolean limitsSegmentWork = nodes.getFeatureLevel() >= FeatureLevels.BOUNDED_PURGES;
+    long segmentWork = 0;
+    for (Tile first; (first = tiles.findPurgeable(oldestVersion)) != null; ) {
+      if (isPurgeFull(result, repackCount)
+          || (limitsSegmentWork && segmentWork >= MAX_PURGE_SEGMENT_WORK)) {
         result.setHasMore(true);
         return;
       }
-      result.addPurgedTiles(describePurge(tile.getBlobId(), tiles.getReplicas(tile)));
-      history.recordPurge(tile.getTileIdHash(), tile.getEndVersion(), exactPurgeCount);
-      for (Segment segment : tiles.purge(tile, layoutVersion)) {
-        result.addPurgedTiles(
-            describePurge(segment.getBlobId(), tiles.getSegments().getReplicas(segment)));
+      boolean hasSegments = first.getFiles().getSegments().getSize() > 0;
+      MemberPurge group = tiles.startPurge(first, oldestVersion, layoutVersion);
+      segmentWork += hasSegments ? SEGMENT_SEARCH_WORK + group.getMembershipCount() : 0;
+      for (int index = 0;
+          index < group.getMemberCount() && !isPurgeFull(result, repackCount);
+          index++) {
+        Tile tile = Objects.requireNonNull(tiles.findPurgeable(oldestVersion));
+        result.addPurgedTiles(describePurge(tile.getBlobId(), tiles.getReplicas(tile)));
+        history.recordPurge(tile.getTileIdHash(), tile.getEndVersion(), exactPurgeCount);
+        for (Segment segment : tiles.purge(tile, group)) {
+          result.addPurgedTiles(
+              describePurge(segment.getBlobId(), tiles.getSegments().getReplicas(segment)));
+        }
       }
+      group.applyChanges();
     }
+  }
+
+  /** Repacking a block takes milliseconds, so one command does only a few. */
+  private boolean isPurgeFull(CommandResult.Builder result, long startRepackCount) {
+    return result.getPurgedTilesCount() >= MAX_PURGED_TILE_COUNT
+        || tiles.getRepackCount() > startRepackCount + 8;
   }
 
   static TileRecord describePurge(long blobId, int[] replicaNodeNumbers) {

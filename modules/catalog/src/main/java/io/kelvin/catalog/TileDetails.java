@@ -10,9 +10,13 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  *           with flag 2: the number of coordinate hashes, and each (fixed 64),
  *           with flag 4: the sample's degrees (floats) and layout hash (fixed 32),
  *           with flag 8: the source (string), which with flag 16 lacks the tile id at its end,
+ *           with flag 32: the number of omitted units, and each one's variable index and string,
  *           and unless it is a legacy tile: position hash (fixed 64), a class id per variable
  * the sections, as in {@link SectionCodec}
  * </pre>
@@ -34,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  * @param previousVersion the preceding version of the same tile id, or 0
  * @param coordinateHashes one for each of the schema's coordinate names
  * @param source the path or URL of the tile's file, or empty
+ * @param omittedUnits by index in the schema, of the variables whose classes omit the epoch
  * @param positionHash absent for a legacy tile, which a release without these hashes committed
  * @param classIds the {@link ValueClass} of each variable of the schema; none for a legacy tile
  */
@@ -48,6 +54,7 @@ record TileDetails(
     List<Long> coordinateHashes,
     @Nullable PositionSample sample,
     String source,
+    SortedMap<Integer, String> omittedUnits,
     OptionalLong positionHash,
     List<Integer> classIds) {
 
@@ -58,6 +65,7 @@ record TileDetails(
   private static final int SAMPLE_FLAG = 4;
   private static final int SOURCE_FLAG = 8;
   private static final int SOURCE_PREFIX_FLAG = 16;
+  private static final int OMITTED_UNITS_FLAG = 32;
 
   /** Encodes the record of a tile whose earliest time is {@code minTimeMillis}. */
   byte[] encodeRecord(int indexLength, List<TileSection> sections, long minTimeMillis) {
@@ -112,6 +120,7 @@ record TileDetails(
             [2 * MAX_FIXED_BYTES
                 + 3 * (tileId.length() + contentHash.length() + source.length())
                 + Long.BYTES * coordinateHashes.size()
+                + omittedUnits.values().stream().mapToInt(units -> 10 + 3 * units.length()).sum()
                 + 5 * classIds.size()];
     CodedOutputStream output = CodedOutputStream.newInstance(details);
     boolean endsWithId = source.endsWith(tileId);
@@ -121,7 +130,8 @@ record TileDetails(
             | (coordinateHashes.isEmpty() ? 0 : COORDINATES_FLAG)
             | (sample == null ? 0 : SAMPLE_FLAG)
             | (source.isEmpty() ? 0 : SOURCE_FLAG)
-            | (endsWithId ? SOURCE_PREFIX_FLAG : 0));
+            | (endsWithId ? SOURCE_PREFIX_FLAG : 0)
+            | (omittedUnits.isEmpty() ? 0 : OMITTED_UNITS_FLAG));
     if (isHexadecimal) {
       output.writeByteArrayNoTag(HexFormat.of().parseHex(contentHash));
     } else {
@@ -148,6 +158,13 @@ record TileDetails(
       output.writeStringNoTag(
           source.substring(0, source.length() - (endsWithId ? tileId.length() : 0)));
     }
+    if (!omittedUnits.isEmpty()) {
+      output.writeUInt32NoTag(omittedUnits.size());
+      for (Map.Entry<Integer, String> entry : omittedUnits.entrySet()) {
+        output.writeUInt32NoTag(entry.getKey());
+        output.writeStringNoTag(entry.getValue());
+      }
+    }
     if (positionHash.isPresent()) {
       output.writeFixed64NoTag(positionHash.getAsLong());
       for (int classId : classIds) {
@@ -166,6 +183,17 @@ record TileDetails(
       record.skipRawBytes(record.readUInt32() + Long.BYTES); // hash and request hash
       record.readUInt64(); // previous version
       return record.readUInt64();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Like {@link #decodeLength}, for {@link #schemaId}. */
+  static int decodeSchemaId(CodedInputStream record) {
+    decodeLength(record);
+    try {
+      record.readUInt64(); // reading count
+      return record.readUInt32();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -191,6 +219,9 @@ record TileDetails(
           (flags & SAMPLE_FLAG) != 0 ? readSample(record) : null,
           ((flags & SOURCE_FLAG) != 0 ? record.readString() : "")
               + ((flags & SOURCE_PREFIX_FLAG) != 0 ? tileId : ""),
+          (flags & OMITTED_UNITS_FLAG) != 0
+              ? readOmittedUnits(record)
+              : Collections.emptySortedMap(),
           record.isAtEnd() ? OptionalLong.empty() : OptionalLong.of(record.readFixed64()),
           readClassIds(record));
     } catch (IOException e) {
@@ -212,6 +243,15 @@ record TileDetails(
       degrees.add(details.readFloat());
     }
     return new PositionSample(degrees, details.readFixed32(), 0);
+  }
+
+  private static SortedMap<Integer, String> readOmittedUnits(CodedInputStream details)
+      throws IOException {
+    SortedMap<Integer, String> unitsByIndex = new TreeMap<>();
+    for (int remaining = details.readUInt32(); remaining > 0; remaining--) {
+      unitsByIndex.put(details.readUInt32(), details.readString());
+    }
+    return unitsByIndex;
   }
 
   private static List<Integer> readClassIds(CodedInputStream details) throws IOException {

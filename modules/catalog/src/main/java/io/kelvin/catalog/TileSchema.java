@@ -20,6 +20,15 @@ record TileSchema(
     List<String> coordinateNames,
     List<VariableDeclaration> declarations) {
 
+  /** The record, its lists, and its entries in the dataset's tables. */
+  private static final int OVERHEAD_BYTES = 256;
+
+  /** These three exclude the text, and include the entries in {@link LiveSources}. */
+  private static final int NAME_BYTES = 56;
+
+  private static final int SOURCE_BYTES = 256;
+  private static final int DECLARATION_BYTES = 320;
+
   static TileSchema of(CommitTile commit) {
     return new TileSchema(
         commit.getVariablesList().stream().map(VariableInfo::getName).toList(),
@@ -34,6 +43,14 @@ record TileSchema(
         List.copyOf(stored.getSourcesList()),
         List.copyOf(stored.getCoordinateNamesList()),
         List.copyOf(stored.getDeclarationsList()));
+  }
+
+  long estimateHeapBytes() {
+    return OVERHEAD_BYTES
+        + (long) NAME_BYTES * (variableNames.size() + coordinateNames.size())
+        + (long) SOURCE_BYTES * sources.size()
+        + (long) DECLARATION_BYTES * declarations.size()
+        + save().build().getSerializedSize();
   }
 
   StoredSchema.Builder save() {

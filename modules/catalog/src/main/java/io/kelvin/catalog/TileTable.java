@@ -2,13 +2,14 @@ package io.kelvin.catalog;
 
 import io.kelvin.catalog.Dataset.NumberedBlock;
 import io.kelvin.core.Bounds;
-import io.kelvin.core.Grid;
+import io.kelvin.protocol.FeatureLevels;
 import io.kelvin.protocol.SampleMessages;
 import io.kelvin.protocol.proto.CommitTile;
 import io.kelvin.protocol.proto.TileRecord;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
@@ -21,16 +22,22 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The retained tiles of all datasets, indexed by blob id, by tile id and by positions. */
 final class TileTable {
   /** The handles of this many blocks fit in 31 bits. */
   private static final int MAX_BLOCK_COUNT = (1 << (31 - RowBlock.CAPACITY_LOG2)) - 1;
+
+  /** At feature level 7, this decides how many tiles one command purges. */
+  private static final int MAX_PURGE_GROUP_SIZE = 512;
+
+  private static final int ENDED_TILE_HEAP_BYTES = 32;
 
   private record EndedTile(long endVersion, long blobId) {}
 
@@ -101,33 +108,6 @@ final class TileTable {
     return Objects.requireNonNull(blocksByNumber.get(handle >>> RowBlock.CAPACITY_LOG2));
   }
 
-  /** Returns the tiles of a snapshot that can intersect {@code grid}, in order of version. */
-  int[] selectHandles(String datasetName, Grid grid, long version) {
-    IntStream.Builder handles = IntStream.builder();
-    Dataset dataset = datasets.get(datasetName);
-    if (dataset != null) {
-      BitSet rows = new BitSet(RowBlock.CAPACITY);
-      for (NumberedBlock owner : dataset.blocks().headMap(version, true).values()) {
-        rows.clear();
-        owner.block().selectRows(grid, version, rows);
-        for (int row = rows.nextSetBit(0); row >= 0; row = rows.nextSetBit(row + 1)) {
-          handles.add(owner.getHandle(row));
-        }
-      }
-    }
-    return handles.build().toArray();
-  }
-
-  /** Returns the {@code KeptState.selection_hash} of the tiles. Query records store it. */
-  long hashBlobIds(int[] handles) {
-    long hash = 0;
-    for (int handle : handles) {
-      hash = (hash ^ getTile(handle).getBlobId()) * 0x9e3779b97f4a7c15L + 1;
-      hash ^= hash >>> 29;
-    }
-    return hash;
-  }
-
   boolean isBlobIdUsed(long blobId) {
     return findByBlobId(blobId) != null || segments.findSegment(blobId) != null;
   }
@@ -182,11 +162,17 @@ final class TileTable {
       long version,
       long oldestVersion,
       int[] nodeNumbers,
-      @Nullable Tile previous) {
+      @Nullable Tile previous,
+      int featureLevel) {
     Dataset dataset =
         datasets.computeIfAbsent(
             commit.getDataset(), name -> new Dataset(new DatasetSummary(name)));
-    List<Integer> classIds = dataset.summary().addTile(commit, bounds, version, oldestVersion);
+    SortedMap<Integer, String> omittedUnits =
+        featureLevel >= FeatureLevels.BOUNDED_EPOCHS
+            ? dataset.summary().findOmittedUnits(commit)
+            : Collections.emptySortedMap();
+    List<Integer> classIds =
+        dataset.summary().addTile(commit, omittedUnits.keySet(), bounds, version, oldestVersion);
     TileDetails details =
         new TileDetails(
             commit.getTileId(),
@@ -199,6 +185,7 @@ final class TileTable {
             new CoordinateComparator(commit).listHashes(),
             SampleMessages.getSample(commit.getMetadata()),
             commit.getMetadata().getSource(),
+            omittedUnits,
             commit.hasPositionHash()
                 ? OptionalLong.of(commit.getPositionHash())
                 : OptionalLong.empty(),
@@ -290,7 +277,9 @@ final class TileTable {
   /** See {@link Catalog#estimateHeapBytes}. */
   long estimateHeapBytes(long segmentBytes) {
     long byteCount = replicaSets.estimateHeapBytes() + segments.getHeapBytes();
+    byteCount += (long) endedTiles.size() * ENDED_TILE_HEAP_BYTES;
     for (Dataset dataset : datasets.values()) {
+      byteCount += dataset.summary().estimateHeapBytes();
       byteCount +=
           dataset.files().getUncompactedBytes() / segmentBytes * Segment.TYPICAL_HEAP_BYTES;
       for (NumberedBlock owner : dataset.blocks().values()) {
@@ -372,13 +361,37 @@ final class TileTable {
   }
 
   /**
-   * Removes the tile that {@link #findPurgeable} returned, and returns the segments that go with
-   * it. See {@link SegmentTable#purgeMember} for {@code layoutVersion}.
+   * Starts the purge of {@code first}, which {@link #findPurgeable} returned, and of the tiles that
+   * it returns next, while they are of the same dataset and {@link DatasetFiles#getMemberRange
+   * range}. See {@link MemberPurge} for {@code layoutVersion}.
    */
-  List<Segment> purge(Tile tile, @Nullable LongSupplier layoutVersion) {
+  MemberPurge startPurge(Tile first, long maxEndVersion, @Nullable LongSupplier layoutVersion) {
+    List<EndedTile> group = new ArrayList<>();
+    LongStream.Builder versions = LongStream.builder();
+    String datasetName = first.getSummary().getName();
+    long range = DatasetFiles.getMemberRange(first.getVersion());
+    for (Tile tile = first;
+        tile != null
+            && group.size() < MAX_PURGE_GROUP_SIZE
+            && tile.getSummary().getName().equals(datasetName)
+            && DatasetFiles.getMemberRange(tile.getVersion()) == range;
+        tile = findPurgeable(maxEndVersion)) {
+      versions.add(tile.getVersion());
+      group.add(endedTiles.remove());
+    }
+    endedTiles.addAll(group);
+    return new MemberPurge(
+        segments, first.getFiles(), versions.build().sorted().toArray(), layoutVersion);
+  }
+
+  /**
+   * Removes the tile that {@link #findPurgeable} returned, which is one of {@code group}, and
+   * returns the segments that go with it.
+   */
+  List<Segment> purge(Tile tile, MemberPurge group) {
     endedTiles.remove();
     updateCounts(tile, -1);
-    List<Segment> removedSegments = segments.purgeMember(tile, layoutVersion);
+    List<Segment> removedSegments = group.purgeMember(tile);
     tile.getFiles().removeRetiredTile(tile.getBlobId());
     blobIndex.remove(Hashes.hashBlobId(tile.getBlobId()), tile.getHandle());
     tileIdIndex.remove(tile.getTileIdHash(), tile.getHandle());
@@ -388,6 +401,7 @@ final class TileTable {
       repackBlock(tile.owner());
     }
     if (tile.owner().dataset().blocks().isEmpty()) {
+      group.applyChanges();
       removedSegments.addAll(segments.removeSegmentsOf(tile.owner().dataset()));
     }
     return removedSegments;
@@ -424,8 +438,10 @@ final class TileTable {
     }
   }
 
-  /** Adds the next block of {@code dataset} from a snapshot, and indexes its rows. */
-  void loadBlock(Dataset dataset, RowBlock block) {
+  /**
+   * Adds the next block of {@code dataset} from a snapshot. {@link #indexPositions} must follow.
+   */
+  NumberedBlock loadBlock(Dataset dataset, RowBlock block) {
     datasets.put(dataset.summary().getName(), dataset);
     NumberedBlock owner = addBlock(dataset, block.getVersion(0), block);
     for (int row = 0; row < block.getRowCount(); row++) {
@@ -444,11 +460,20 @@ final class TileTable {
         tileIdIndex.remove(tile.getTileIdHash(), previous.getHandle());
       }
       tileIdIndex.add(tile.getTileIdHash(), tile.getHandle());
+      if (!tile.isLive()) {
+        endedTiles.add(new EndedTile(tile.getEndVersion(), tile.getBlobId()));
+      }
+    }
+    return owner;
+  }
+
+  /** One other thread can run this while the rest of the snapshot is loaded. */
+  void indexPositions(NumberedBlock loaded) {
+    for (int row = 0; row < loaded.block().getRowCount(); row++) {
+      Tile tile = new Tile(loaded, row);
       if (tile.isLive()) {
         positionIndex.addTile(tile);
         sampleIndex.addTile(tile);
-      } else {
-        endedTiles.add(new EndedTile(tile.getEndVersion(), tile.getBlobId()));
       }
     }
   }

@@ -21,6 +21,8 @@ final class VariableHistory {
   /** The statistics of some versions. They have no units if the tiles' epochs or units differ. */
   record Period(VariableStats stats, boolean hasMixedEpochs, boolean hasMixedUnits) {}
 
+  private static final int PERIOD_HEAP_BYTES = 256;
+
   private final String name;
   private final LiveValueClasses classes = new LiveValueClasses();
   private final LiveValueClasses legacyClasses = new LiveValueClasses();
@@ -41,6 +43,7 @@ final class VariableHistory {
   VariableHistory(StoredVariable stored) {
     this(stored.getInfo().getName());
     stored.getValueClassesList().forEach(classes::load);
+    classes.getOmittedUnits().load(stored.getOmittedUnits());
     stored.getLegacyValueClassesList().forEach(legacyClasses::load);
     for (StoredVariablePeriod period : stored.getPeriodsList()) {
       periods.setValue(
@@ -71,13 +74,29 @@ final class VariableHistory {
                     false));
   }
 
-  /** Counts a tile, and returns the id of its value class. */
-  int addTile(VariableStats stats) {
-    return classes.addTile(stats);
+  long estimateHeapBytes() {
+    return classes.estimateHeapBytes()
+        + legacyClasses.estimateHeapBytes()
+        + (long) periods.getValuesByFirstVersion().size() * PERIOD_HEAP_BYTES;
   }
 
-  void removeTile(int classId) {
-    classes.removeTile(classId);
+  double getClassMax(int classId) {
+    return classes.getMax(classId);
+  }
+
+  /** See {@link LiveValueClasses#exceedsEpochLimit}. */
+  boolean exceedsEpochLimit(String units) {
+    return classes.exceedsEpochLimit(units);
+  }
+
+  /** Counts a tile, and returns the id of its value class. */
+  int addTile(VariableStats stats, boolean omitsEpoch) {
+    return classes.addTile(stats, omitsEpoch);
+  }
+
+  /** {@code omittedUnits} is null unless the tile's class omits the epoch. */
+  void removeTile(int classId, @Nullable String omittedUnits) {
+    classes.removeTile(classId, omittedUnits);
   }
 
   void addLegacyTile(VariableStats stats) {
@@ -89,7 +108,7 @@ final class VariableHistory {
 
   /** Returns the id of the value class of a legacy tile that has been added. */
   int classifyLegacyTile(VariableStats stats) {
-    return legacyClasses.addTile(stats);
+    return legacyClasses.addTile(stats, /* omitsEpoch= */ false);
   }
 
   boolean hasUnclassifiedTiles() {
@@ -100,7 +119,7 @@ final class VariableHistory {
   void removeLegacyTile(@Nullable Integer classId) {
     legacyTileCount--;
     if (classId != null) {
-      legacyClasses.removeTile(classId);
+      legacyClasses.removeTile(classId, /* tileUnits= */ null);
     }
   }
 
@@ -145,7 +164,7 @@ final class VariableHistory {
       return false;
     }
     units.addAll(classes.getUnits());
-    return LiveValueClasses.areMixed(units) || legacyClasses.getEpochs().size() > 1;
+    return LiveValueClasses.areMixed(units) || legacyClasses.hasMixedEpochs();
   }
 
   /** Returns null if no legacy tile is live. The units are empty if those of the tiles differ. */
@@ -154,7 +173,7 @@ final class VariableHistory {
       return legacyTileCount == 0 ? null : legacyStats;
     }
     VariableStats stats = legacyClasses.mergeStats(name);
-    return legacyClasses.hasMixedUnits() || legacyClasses.getEpochs().size() > 1
+    return legacyClasses.hasMixedUnits() || legacyClasses.hasMixedEpochs()
         ? stats.withUnits("")
         : stats;
   }
@@ -188,7 +207,7 @@ final class VariableHistory {
   private Period computePeriod() {
     VariableStats stats = classes.mergeStats(name);
     String units = stats.units();
-    boolean hasMixedEpochs = classes.getEpochs().size() > 1;
+    boolean hasMixedEpochs = classes.hasMixedEpochs();
     boolean hasMixedUnits = classes.hasMixedUnits();
     VariableStats legacy = getLiveLegacyStats();
     if (legacy != null) {
@@ -198,7 +217,7 @@ final class VariableHistory {
       hasMixedEpochs |=
           !units.isEmpty()
               && classes.getTileCount() > 0
-              && !classes.getEpochs().contains(Units.parse(units).epoch());
+              && !classes.hasEpoch(Units.parse(units).epoch());
       hasMixedUnits |= !units.isEmpty() && !classes.hasOnlyUnits(units, List.of());
     }
     return new Period(
@@ -222,6 +241,9 @@ final class VariableHistory {
                     .setInfo(StatsMessages.toMessage(period.stats()))
                     .setHasMixedEpochs(period.hasMixedEpochs())
                     .setHasMixedUnits(period.hasMixedUnits()));
+    if (!classes.getOmittedUnits().isEmpty()) {
+      stored.setOmittedUnits(classes.getOmittedUnits().save());
+    }
     if (legacyStats != null && !periods.isEmpty()) {
       stored.setLegacyInfo(StatsMessages.toMessage(legacyStats));
     }

@@ -114,11 +114,26 @@ public final class AdminClient {
 
   /** Replaces the members of the Raft group; the values are transport addresses. */
   public Map<String, Object> setCoordinators(Map<String, String> addressesById) {
-    return sendSlowRequest(
-        "PUT",
-        "/v1/cluster/coordinators",
-        Json.writeBytes(Map.of("coordinators", addressesById)),
-        HttpReply::readJson);
+    byte[] body = Json.writeBytes(Map.of("coordinators", addressesById));
+    String idempotencyKey = Coordinators.createRequestId();
+    while (true) {
+      findRespondingCoordinator();
+      try {
+        return coordinators.sendWithKey(
+            "PUT",
+            "/v1/cluster/coordinators",
+            body,
+            idempotencyKey,
+            SLOW_REQUEST_MILLIS,
+            coordinators.createRetry().deferDeadline(),
+            HttpReply::readJson);
+      } catch (KelvinException failure) {
+        // The leader refuses a change whose new member is silent, so this one is still copying.
+        if (failure.getCode() != ErrorCode.TIMEOUT) {
+          throw failure;
+        }
+      }
+    }
   }
 
   /**
@@ -180,8 +195,7 @@ public final class AdminClient {
   }
 
   /** A short request first finds a coordinator that responds, which the slow one cannot tell. */
-  private <T> T sendSlowRequest(
-      String method, String path, byte @Nullable [] body, Coordinators.ReplyReader<T> reader) {
+  private void findRespondingCoordinator() {
     try {
       coordinators.send(
           "GET", "/v1/cluster", null, 0, coordinators.createRetry(), HttpReply::readAllBytes);
@@ -191,6 +205,11 @@ public final class AdminClient {
         throw failure;
       }
     }
+  }
+
+  private <T> T sendSlowRequest(
+      String method, String path, byte @Nullable [] body, Coordinators.ReplyReader<T> reader) {
+    findRespondingCoordinator();
     Retry retry = coordinators.createRetry().deferDeadline();
     return coordinators.send(method, path, body, SLOW_REQUEST_MILLIS, retry, reader);
   }

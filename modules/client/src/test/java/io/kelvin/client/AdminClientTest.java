@@ -1,6 +1,7 @@
 package io.kelvin.client;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.kelvin.client.FakeServer.Reply;
@@ -10,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
@@ -43,6 +45,28 @@ class AdminClientTest {
           .downloadBackup(directory.resolve("backup"));
     }
     assertArrayEquals(backup, Files.readAllBytes(directory.resolve("backup")));
+  }
+
+  @Test
+  void changeOfTheCoordinatorsOutlastsTheRetryTimeoutWhileTheyRespond() {
+    String path = "/v1/cluster/coordinators";
+    Reply timeout = Reply.ofError(ErrorCode.TIMEOUT);
+    try (FakeServer server = new FakeServer()) {
+      server.addReplies("/", Reply.ofJson());
+      server.addReplies(path, timeout, timeout, timeout, timeout, Reply.ofJson("done", true));
+      var options = new ConnectionOptions(List.of(server.getUrl()), "token", null, false, 1);
+      AdminClient admin =
+          new AdminClient(
+              new Coordinators(options, FakeServer.LONG_ATTEMPT_TIMEOUT_MILLIS, () -> false));
+      assertEquals(Map.of("done", true), admin.setCoordinators(Map.of("c0", "c0:1")));
+      assertEquals(
+          1,
+          server.requests.stream()
+              .filter(request -> request.uri().getPath().equals(path))
+              .map(request -> request.headers().getFirst("Idempotency-Key"))
+              .distinct()
+              .count());
+    }
   }
 
   @Test

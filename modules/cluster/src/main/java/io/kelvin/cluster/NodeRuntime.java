@@ -14,6 +14,7 @@ import io.kelvin.transport.HostPort;
 import io.kelvin.transport.IoThreads;
 import io.kelvin.transport.NettyTransport;
 import io.kelvin.transport.PayloadPool;
+import io.kelvin.transport.SlowEventMonitor;
 import io.kelvin.transport.ThreadEventLoop;
 import io.kelvin.transport.Transport;
 import io.kelvin.transport.UnauthenticatedConnections;
@@ -104,7 +105,9 @@ public final class NodeRuntime implements AutoCloseable {
     }
     loop = createEventLoop("node");
     leader = new LeaderClient(transport, loop, cluster.getCoordinatorAddresses());
-    if (config.role() != NodeRole.NODE_ROLE_COORDINATOR) {
+    if (config.role() == NodeRole.NODE_ROLE_COORDINATOR) {
+      loop.reportSlowEvents(LoggerFactory.getLogger(SlowEventMonitor.class)::info);
+    } else {
       loop.execute(new CoordinatorDiscovery(leader, transport, loop)::scheduleTick);
     }
   }

@@ -64,6 +64,7 @@ public final class CoordinatorNode implements AutoCloseable {
   private static void startServices(NodeRuntime runtime, NodeConfig config) {
     EventLoop loop = runtime.getLoop();
     CatalogState catalog = new CatalogState();
+    catalog.setIndexer(runtime.createThreadPool("indexer", 1));
     LogIdentity identity = new LogIdentity(config.dataDirectory().resolve(RAFT_DIRECTORY_NAME));
     catalog.setGenerationListener(identity::recordGeneration);
     Transport raftTransport =

@@ -122,6 +122,7 @@ final class FakeNode {
   int measurementCount;
   int probeAddressCount;
   boolean isListingFailing;
+  long listingDelayMillis;
   int copyCount;
   int evictionCount;
   private final TestCluster cluster;
@@ -190,7 +191,17 @@ final class FakeNode {
         DriverMethods.READ_CHUNK,
         cluster.loop,
         request -> chunkResponsesByPlanHash.getOrDefault(request.getPlanHash(), chunkResponse));
-    serve(transport, BlobMethods.LIST_BLOBS, this::listBlobs);
+    transport.register(
+        BlobMethods.LIST_BLOBS,
+        cluster.loop,
+        request -> {
+          if (listingDelayMillis == 0 || request.getKind() != BlobKind.BLOB_KIND_TILE) {
+            return CompletableFuture.completedFuture(listBlobs(request));
+          }
+          CompletableFuture<Void> delay = new CompletableFuture<>();
+          cluster.loop.schedule(listingDelayMillis, () -> delay.complete(null));
+          return delay.thenApply(_ -> listBlobs(request));
+        });
     serve(
         transport,
         BlobMethods.LIST_DAMAGED_BLOBS,

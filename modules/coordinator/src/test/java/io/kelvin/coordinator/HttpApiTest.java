@@ -11,22 +11,31 @@ import io.kelvin.catalog.CatalogState;
 import io.kelvin.catalog.DeletionBatch;
 import io.kelvin.cluster.NodeConfig;
 import io.kelvin.coordinator.http.HttpApi;
+import io.kelvin.core.Bounds;
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.FootprintColumns;
 import io.kelvin.core.Json;
+import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.CoordinatorMemory;
 import io.kelvin.protocol.CoordinatorMemory.Share;
 import io.kelvin.protocol.DriverMethods;
 import io.kelvin.protocol.FeatureLevels;
 import io.kelvin.protocol.LeaderMethods;
+import io.kelvin.protocol.PackedBox;
 import io.kelvin.protocol.QueryIds;
+import io.kelvin.protocol.QuerySpecs;
 import io.kelvin.protocol.proto.AcceptQuery;
 import io.kelvin.protocol.proto.BlobId;
 import io.kelvin.protocol.proto.Command;
+import io.kelvin.protocol.proto.CommitUploadRequest;
+import io.kelvin.protocol.proto.QuerySpec;
 import io.kelvin.protocol.proto.ReadChunkResponse;
 import io.kelvin.protocol.proto.RecoverSliceRequest;
 import io.kelvin.protocol.proto.ReportProgressRequest;
 import io.kelvin.protocol.proto.SliceResult;
 import io.kelvin.protocol.proto.StartDeletion;
 import io.kelvin.protocol.proto.TileRecord;
+import io.kelvin.protocol.proto.TileUpload;
 import io.kelvin.transport.Method;
 import io.kelvin.transport.Payload;
 import io.kelvin.transport.PayloadSource;
@@ -525,6 +534,63 @@ class HttpApiTest {
     }
     headers.put("Idempotency-Key", "early");
     getJson(409, "PUT", path, body);
+  }
+
+  @Test
+  void repeatedChangeOfTheCoordinatorsWaitsForThePendingOne() {
+    CompletableFuture<Void> pending = new CompletableFuture<>();
+    AtomicInteger changeCount = new AtomicInteger();
+    cluster.raft.memberChangeHandler =
+        () ->
+            changeCount.incrementAndGet() == 1
+                ? pending
+                : CompletableFuture.failedFuture(new KelvinException(ErrorCode.REFUSED, "pending"));
+    String path = "/v1/cluster/coordinators";
+    String body = "{\"coordinators\": {\"c0\": \"c0:1\"}}";
+    headers.put("Idempotency-Key", "key");
+    CompletableFuture<HttpResponse> first =
+        handlers
+            .get(0)
+            .handle(HttpRequest.of("PUT", path, headers, body.getBytes(StandardCharsets.UTF_8)));
+    cluster.loop.runFor(130_000);
+    cluster.loop.schedule(10_000, () -> pending.complete(null));
+    getJson(200, "PUT", path, body);
+    assertEquals(200, cluster.await(first).status());
+  }
+
+  @Test
+  void footprintQueryHasTheRadiiOfTheTilesThatCanAffectIt() throws IOException {
+    replaceClusterWithLatestLevel();
+    for (int west : new int[] {1, 100}) {
+      TileUpload upload =
+          cluster.createUpload("at-" + west, "00").toBuilder().setDataset("scenes").build();
+      CommitUploadRequest.Builder commit =
+          cluster.writeCopies(upload, cluster.await(cluster.placeTile(upload))).toBuilder()
+              .setPositionHash(west);
+      commit.getSectionsBuilder(0).setBox(PackedBox.pack(new Bounds(west, 1, west + 1, 2, 0, 0)));
+      FootprintColumns.NAMES.forEach(
+          name ->
+              commit
+                  .addVariablesBuilder()
+                  .setName(name)
+                  .setMax(west / 32.0)
+                  .setLowestBitExponent(-5));
+      cluster.await(cluster.callLeader(LeaderMethods.COMMIT_UPLOAD, commit.build()));
+    }
+    String json =
+        TestCluster.QUERY_JSON
+            .replace("swath", "scenes")
+            .replace("\"grid\"", "\"footprints\": true, \"grid\"");
+    getJson(202, "POST", "/v1/queries", json);
+    QuerySpec spec = cluster.catalog.getActiveQueries().getFirst().getSpec();
+    assertEquals(1 / 32.0, QuerySpecs.getRadiusDegrees(spec, FootprintColumns.MAX_RADIUS_NAME));
+  }
+
+  @Test
+  void backupDoesNotWaitForAFile() throws IOException {
+    // Release 0.6.0 wrote the whole backup to this path before its first byte.
+    Files.createDirectory(directory.resolve("backup.tmp"));
+    assertEquals(cluster.getLiveTiles(), fetchBackup().listLiveTiles(TestCluster.DATASET, 0, 10));
   }
 
   @Test

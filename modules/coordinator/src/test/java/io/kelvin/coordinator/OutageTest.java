@@ -12,8 +12,12 @@ import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.BlobMethods;
 import io.kelvin.protocol.FeatureLevels;
+import io.kelvin.protocol.proto.LocateTilesRequest;
+import io.kelvin.protocol.proto.LocateTilesResponse;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -43,6 +47,35 @@ class OutageTest {
   private void startMaintenance(FakeNode node, long millis) {
     cluster.getLeader().replication().checkMaintainable(cluster.getMember(node));
     cluster.await(cluster.getLeader().membership().setMaintenance(cluster.getMember(node), millis));
+  }
+
+  @Test
+  void manyFilesAreLocatedInSeveralEvents() {
+    cluster.ingestTiles(1);
+    long blobId = cluster.getLiveTiles().getFirst().getBlobId();
+    LocateTilesRequest request =
+        LocateTilesRequest.newBuilder()
+            .addAllBlobIds(LongStream.rangeClosed(blobId - 999, blobId).boxed().toList())
+            .build();
+    CompletableFuture<LocateTilesResponse> response =
+        cluster.getLeader().replication().locateTilesInSteps(request);
+    assertFalse(response.isDone());
+    assertEquals(cluster.getLeader().replication().locateTiles(request), cluster.await(response));
+  }
+
+  @Test
+  void allDisksOfAPowerCutAreListedAtOnce() {
+    TestCluster large = createCluster(40);
+    large.ingestTiles(TILE_COUNT);
+    large.storageNodes.forEach(FakeNode::kill);
+    large.electLeader(1);
+    for (FakeNode node : large.storageNodes) {
+      node.listingDelayMillis = 8_000;
+      node.start();
+    }
+    large.loop.runFor(14_000);
+    large.storageNodes.forEach(
+        node -> assertEquals(Node.State.LIVE, large.getState(node), node.id));
   }
 
   @Test

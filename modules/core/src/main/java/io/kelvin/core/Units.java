@@ -41,12 +41,7 @@ public record Units(double factor, Map<String, Integer> exponents, String epoch)
 
   /** Parses any text. One that is not a product of units becomes a single symbol. */
   public static Units parse(String text) {
-    // NFKC turns superscripts into digits, and the micro and kelvin signs into letters.
-    String normalized =
-        Normalizer.normalize(text, Normalizer.Form.NFKC)
-            .replace('−', '-')
-            .replaceAll("[\\s\\x00]+", " ")
-            .strip();
+    String normalized = normalizeText(text);
     if (NO_UNITS.contains(normalized.toLowerCase(Locale.ROOT))) {
       return new Units(1, Map.of(), "");
     }
@@ -74,6 +69,19 @@ public record Units(double factor, Map<String, Integer> exponents, String epoch)
   /** Returns a value that is equal for units that differ only in the value of their epoch. */
   public Units eraseEpoch() {
     return new Units(factor, exponents, epoch.isEmpty() ? "" : "?");
+  }
+
+  /** Returns a spelling of {@code parse(text).eraseEpoch()}, for a {@code text} with an epoch. */
+  public static String eraseEpochText(String text) {
+    return SINCE.split(normalizeText(text), 2)[0] + " since ?";
+  }
+
+  /** NFKC turns superscripts into digits, and the micro and kelvin signs into letters. */
+  private static String normalizeText(String text) {
+    return Normalizer.normalize(text, Normalizer.Form.NFKC)
+        .replace('−', '-')
+        .replaceAll("[\\s\\x00]+", " ")
+        .strip();
   }
 
   static Units ofSymbol(String symbol) {

@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +37,12 @@ public final class FakeRaftGroup<C, R> {
 
   /** Runs when the leader resigns. */
   public Runnable resignationHandler = () -> deposeLeader(0);
+
+  /** Returns the result of a change of the members, which has no effect. */
+  public Supplier<CompletableFuture<Void>> memberChangeHandler =
+      () -> {
+        throw new UnsupportedOperationException("the members are fixed");
+      };
 
   private final FakeLoop clock;
   private final List<RaftMember> members;
@@ -209,7 +216,7 @@ public final class FakeRaftGroup<C, R> {
 
     @Override
     public CompletableFuture<Void> setMembers(List<RaftMember> newMembers) {
-      throw new UnsupportedOperationException("the members are fixed");
+      return memberChangeHandler.get();
     }
 
     /** Runs {@code action} if the term lasts; otherwise {@code future} fails at its end. */

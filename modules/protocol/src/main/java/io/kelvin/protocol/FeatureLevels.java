@@ -81,6 +81,15 @@ public final class FeatureLevels {
   /** Every compute node screens the candidates of the duplicate check. */
   public static final int CANDIDATE_SCREENING = 7;
 
+  /** An Expire also bounds its work on the segments of the tiles that it purges. */
+  public static final int BOUNDED_PURGES = 7;
+
+  /** The value classes of a variable have a bounded number of epochs. */
+  public static final int BOUNDED_EPOCHS = 7;
+
+  /** A query's footprint radii are those of the tiles that can affect it. */
+  public static final int QUERY_RADII = 7;
+
   public static final int LATEST = 7;
 
   /** The levels of this build. */

@@ -2,7 +2,9 @@ package io.kelvin.testing;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.kelvin.catalog.CatalogSnapshot;
 import io.kelvin.catalog.CatalogState;
+import io.kelvin.catalog.DeletionBatch;
 import io.kelvin.cluster.LeaderClient;
 import io.kelvin.consensus.RaftMember;
 import io.kelvin.consensus.ReplicatedLog;
@@ -12,6 +14,7 @@ import io.kelvin.coordinator.term.CompactionOptions;
 import io.kelvin.coordinator.term.LeaderOptions;
 import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.core.QueryParser;
+import io.kelvin.core.TileFilter;
 import io.kelvin.driver.DriverContext;
 import io.kelvin.driver.DriverService;
 import io.kelvin.fakes.FakeLoop;
@@ -23,46 +26,64 @@ import io.kelvin.protocol.ExecutorMethods;
 import io.kelvin.protocol.FeatureLevels;
 import io.kelvin.protocol.LeaderMethods;
 import io.kelvin.protocol.MemoryLender;
+import io.kelvin.protocol.proto.AcceptQuery;
 import io.kelvin.protocol.proto.AttemptReport;
 import io.kelvin.protocol.proto.BlobCopy;
+import io.kelvin.protocol.proto.BlobKind;
 import io.kelvin.protocol.proto.Command;
 import io.kelvin.protocol.proto.CommandResult;
 import io.kelvin.protocol.proto.Empty;
 import io.kelvin.protocol.proto.ExecutorCommand;
+import io.kelvin.protocol.proto.Expire;
+import io.kelvin.protocol.proto.FileLayout;
 import io.kelvin.protocol.proto.HeartbeatRequest;
+import io.kelvin.protocol.proto.ListBlobsResponse;
+import io.kelvin.protocol.proto.ListTilesRequest;
 import io.kelvin.protocol.proto.NodeInfo;
 import io.kelvin.protocol.proto.NodeRecord;
 import io.kelvin.protocol.proto.NodeRole;
 import io.kelvin.protocol.proto.OpenQueryResponse;
 import io.kelvin.protocol.proto.QueryPhase;
 import io.kelvin.protocol.proto.QueryRecord;
+import io.kelvin.protocol.proto.QuerySpec;
+import io.kelvin.protocol.proto.SetDatasetDeleted;
 import io.kelvin.protocol.proto.SliceResult;
 import io.kelvin.protocol.proto.SyncRequest;
 import io.kelvin.protocol.proto.SyncResponse;
+import io.kelvin.protocol.proto.TilePage;
 import io.kelvin.protocol.proto.UserLimits;
+import io.kelvin.transport.SlowEventMonitor;
 import io.kelvin.transport.Transport;
 import java.io.BufferedInputStream;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ForkJoinPool;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
 /**
- * Runs the production leader and driver on a catalog of synthetic entries, to their end: a query
- * over all tiles, the status, the choice of compaction batches, and the repair of a lost storage
- * node. The other nodes are stubs that acknowledge each command after a simulated delay, so the
- * real time that passes is the CPU time of the leader and the driver, on one thread and without
- * sockets.
+ * Runs the production leader and driver on a catalog of synthetic entries: the status, queries over
+ * all tiles, a snapshot, the repair of a lost storage node, the choice of compaction batches, and
+ * deletions with their purges. The other nodes are stubs that acknowledge each command after a
+ * simulated delay, so the real time that passes is the CPU time of the leader and the driver, on
+ * one thread and without sockets. It exits with 1 if an event of the leader has taken over 100 ms
+ * of CPU time.
  *
  * <p>Arguments: a backup from {@code io.kelvin.catalog.CatalogBenchmark}, and the number of compute
  * nodes. The system property {@code kelvin.replica_count} must be that of the backup.
  */
 public final class LargeCatalogBenchmark {
   private static final String LEADER_ADDRESS = "coordinator";
+  private static final String DATASET = "swath";
   private static final long TASK_MILLIS = 100;
   private static final long COPY_MILLIS = 100;
   private static final long HEARTBEAT_MILLIS = 700;
@@ -74,10 +95,12 @@ public final class LargeCatalogBenchmark {
       """;
 
   private final FakeLoop loop = new FakeLoop();
+  private final TimedLoop leaderLoop = new TimedLoop(loop);
   private final FakeNetwork network = new FakeNetwork(loop);
   private final SplittableRandom random = new SplittableRandom(1);
   private final CatalogState catalog = new CatalogState();
   private final Coordinator coordinator;
+  private final List<String> slowPhaseNames = new ArrayList<>();
   private String lostNodeId = "";
   private long taskCount;
   private long chunkCount;
@@ -85,13 +108,20 @@ public final class LargeCatalogBenchmark {
   private long compactionTaskCount;
 
   private LargeCatalogBenchmark(String backupFile, int computeCount) throws IOException {
+    long startNanos = System.nanoTime();
+    catalog.setIndexer(ForkJoinPool.commonPool());
     try (InputStream input = new BufferedInputStream(new FileInputStream(backupFile))) {
       catalog.readSnapshot(input).run();
     }
+    System.out.printf(
+        "snapshot: read in %.1f s; heap: %d MB, estimated as %d MB%n",
+        (System.nanoTime() - startNanos) / 1e9,
+        measureHeapBytes() / 1_000_000,
+        catalog.estimateHeapBytes(Long.MAX_VALUE) / 1_000_000);
     RaftMember self = new RaftMember(LEADER_ADDRESS, LEADER_ADDRESS);
     FakeRaftGroup<Command, CommandResult> raft =
         new FakeRaftGroup<>(loop, List.of(self), new CatalogState());
-    ReplicatedLog<Command, CommandResult> log = raft.createLog(self, catalog, loop);
+    ReplicatedLog<Command, CommandResult> log = raft.createLog(self, catalog, leaderLoop);
     LeaderOptions options =
         new LeaderOptions(
             Integer.getInteger("kelvin.replica_count", 2),
@@ -108,14 +138,19 @@ public final class LargeCatalogBenchmark {
     coordinator =
         new Coordinator(
             new LeaderTerm.Environment(
-                loop, network.connect(LEADER_ADDRESS, loop), catalog, log, random, options));
+                leaderLoop,
+                network.connect(LEADER_ADDRESS, leaderLoop),
+                catalog,
+                log,
+                random,
+                options));
     log.start(coordinator);
-    raft.electLeader(0);
+    leaderLoop.execute(() -> raft.electLeader(0));
     catalog.getNodes().stream().map(NodeRecord::getInfo).forEach(this::startStorageNode);
     for (int index = 0; index < computeCount; index++) {
       startComputeNode("compute-" + index);
     }
-    loop.runFor(5_000);
+    measurePhase("election and registrations", () -> loop.getMillis() >= 5_000);
   }
 
   public static void main(String[] arguments) throws IOException {
@@ -123,17 +158,37 @@ public final class LargeCatalogBenchmark {
         new LargeCatalogBenchmark(arguments[0], Integer.parseInt(arguments[1]));
     benchmark.measureCensus();
     benchmark.measureQuery();
+    benchmark.measureListings();
+    benchmark.measureSnapshot();
     benchmark.measureRepair();
     benchmark.measureCompaction();
+    benchmark.measureDeletion("every 1,000th tile", "*000.nc");
+    benchmark.measureDeletion("a ninth of the tiles, in runs", "*_v01_2*");
+    benchmark.measureDatasetDeletion();
+    if (!benchmark.slowPhaseNames.isEmpty()) {
+      System.out.println("FAILED: the leader has a slow event in " + benchmark.slowPhaseNames);
+      System.exit(1);
+    }
   }
 
   private void measureQuery() {
     long heapBytes = measureHeapBytes();
     CompletableFuture<QueryRecord> accepted =
         coordinator.getServices().queries().submitQuery(QueryParser.parse(QUERY_JSON), "user", "");
-    measurePhase("query, until the first task", () -> taskCount > 0);
+    measurePhase("query, until it is accepted", accepted::isDone);
+    measurePhase(
+        "query, until the first task", () -> taskCount > 0 || catalog.getActiveQueries().isEmpty());
+    if (taskCount == 0) {
+      throw new IllegalStateException("the query has ended without a task");
+    }
     long queryId = accepted.join().getSpec().getQueryId();
-    long expectedChunkCount = 32 * catalog.findDataset("swath").orElseThrow().getTileCount();
+    if (catalog.getFileLayout(DATASET).getSegmentCount() > 0) {
+      // The synthetic segments' chunks depend on the size of the tiles.
+      coordinator.getServices().queries().cancelQuery(queryId);
+      measurePhase("query, until it is cancelled", () -> catalog.getActiveQueries().isEmpty());
+      return;
+    }
+    long expectedChunkCount = 32 * catalog.findDataset(DATASET).orElseThrow().getTileCount();
     measurePhase("query, until its last tasks", () -> chunkCount > expectedChunkCount * 0.99);
     System.out.printf("added heap: %d MB%n", (measureHeapBytes() - heapBytes) / 1_000_000);
     measurePhase("query, until its end", () -> catalog.getActiveQueries().isEmpty());
@@ -143,6 +198,135 @@ public final class LargeCatalogBenchmark {
           "ran %d of %d chunks: %s".formatted(chunkCount, expectedChunkCount, query));
     }
     System.out.printf("%d tasks, %d chunks%n", taskCount, chunkCount);
+  }
+
+  /** Lists two queries over all tiles, a window of each in turn, as their drivers would. */
+  private void measureListings() {
+    Transport transport = network.connect("lister", loop);
+    List<QuerySpec> specs =
+        Stream.of(QUERY_JSON, QUERY_JSON.replace("0.1", "0.25"))
+            .map(
+                json ->
+                    catalog.createSpec(
+                        AcceptQuery.newBuilder().setDataset(DATASET).setQueryJson(json).build()))
+            .toList();
+    long[] fileCount = {0};
+    CompletableFuture<Void> listed = listWindows(transport, specs, 0, 1, fileCount);
+    measurePhase("two queries, until a first page", () -> fileCount[0] > 0);
+    measurePhase("two queries, until all pages", listed::isDone);
+    listed.join();
+    FileLayout layout = catalog.getFileLayout(DATASET);
+    long expectedCount = 2 * (layout.getSegmentCount() + layout.getUncompactedTileCount());
+    if (fileCount[0] != expectedCount) {
+      throw new IllegalStateException(
+          "listed %d of %d files".formatted(fileCount[0], expectedCount));
+    }
+  }
+
+  private CompletableFuture<Void> listWindows(
+      Transport transport, List<QuerySpec> specs, int firstPage, int endPage, long[] fileCount) {
+    List<CompletableFuture<TilePage>> pages = new ArrayList<>();
+    for (QuerySpec spec : specs) {
+      for (int page = firstPage; page < endPage; page++) {
+        ListTilesRequest request =
+            ListTilesRequest.newBuilder().setSpec(spec).setPage(page).build();
+        pages.add(transport.call(LEADER_ADDRESS, LeaderMethods.LIST_TILES, request, DAY_MILLIS));
+      }
+    }
+    return CompletableFuture.allOf(pages.toArray(CompletableFuture[]::new))
+        .thenComposeAsync(
+            _ -> {
+              pages.forEach(page -> fileCount[0] += page.join().getBlobIdsCount());
+              int pageCount = pages.getFirst().join().getPageCount();
+              if (endPage < pageCount) {
+                return listWindows(
+                    transport, specs, endPage, Math.min(pageCount, endPage + 8), fileCount);
+              }
+              return completedFuture(null);
+            },
+            loop);
+  }
+
+  private void measureSnapshot() throws IOException {
+    CompletableFuture<CatalogSnapshot> captured =
+        CompletableFuture.supplyAsync(catalog::captureSnapshot, leaderLoop);
+    measurePhase("snapshot, until it is captured", captured::isDone);
+    long startNanos = System.nanoTime();
+    long byteCount = captured.join().openStream().transferTo(OutputStream.nullOutputStream());
+    System.out.printf(
+        "snapshot: %d MB encoded in %.1f s%n",
+        byteCount / 1_000_000, (System.nanoTime() - startNanos) / 1e9);
+  }
+
+  private void measureDeletion(String name, String idPattern) {
+    TileFilter filter = TileFilter.parse(Map.of("id_pattern", idPattern));
+    long baseVersion = catalog.getVersion();
+    long tileCount = countLiveTiles();
+    CompletableFuture<Void> deleted =
+        coordinator
+            .getServices()
+            .deletions()
+            .deleteBatches(
+                DATASET,
+                name,
+                findFirstMatch(filter) - 1,
+                afterVersion ->
+                    catalog.selectDeletionBatch(DATASET, filter, afterVersion, baseVersion));
+    measurePhase("deletion of " + name, deleted::isDone);
+    deleted.join();
+    measurePurge("purge of %d tiles".formatted(tileCount - countLiveTiles()));
+  }
+
+  private long findFirstMatch(TileFilter filter) {
+    DeletionBatch batch = catalog.selectDeletionBatch(DATASET, filter, 0, catalog.getVersion());
+    while (batch.versions().isEmpty()) {
+      long afterVersion = Objects.requireNonNull(batch.nextAfterVersion());
+      batch = catalog.selectDeletionBatch(DATASET, filter, afterVersion, catalog.getVersion());
+    }
+    return batch.versions().getFirst();
+  }
+
+  private long countLiveTiles() {
+    return catalog.findDataset(DATASET).orElseThrow().getTileCount();
+  }
+
+  private void measureDatasetDeletion() {
+    CompletableFuture<CommandResult> deleted =
+        submitCommand(
+            Command.newBuilder()
+                .setSetDatasetDeleted(
+                    SetDatasetDeleted.newBuilder().setDataset(DATASET).setIsDeleted(true)));
+    measurePhase("deletion of the dataset", deleted::isDone);
+    measurePurge("purge of the dataset");
+    if (catalog.findDataset(DATASET).isPresent()) {
+      throw new IllegalStateException("the dataset has not been purged");
+    }
+  }
+
+  private void measurePurge(String name) {
+    CompletableFuture<Void> purged = new CompletableFuture<>();
+    expireSnapshots(purged);
+    measurePhase(name, purged::isDone);
+    purged.join();
+  }
+
+  /** Does what the leader's collector does once the retention period has passed. */
+  private void expireSnapshots(CompletableFuture<Void> purged) {
+    submitCommand(Command.newBuilder().setExpire(Expire.newBuilder().setExactPurgeCount(4096)))
+        .whenComplete(
+            (result, failure) -> {
+              if (failure != null) {
+                purged.completeExceptionally(failure);
+              } else if (result.getHasMore()) {
+                expireSnapshots(purged);
+              } else {
+                purged.complete(null);
+              }
+            });
+  }
+
+  private CompletableFuture<CommandResult> submitCommand(Command.Builder command) {
+    return coordinator.getServices().term().submit(command);
   }
 
   /** The part of the status and the metrics that depends on the catalog's size. */
@@ -164,7 +348,7 @@ public final class LargeCatalogBenchmark {
     coordinator
         .getServices()
         .compaction()
-        .awaitCompaction("swath", catalog.getVersion(), DAY_MILLIS);
+        .awaitCompaction(DATASET, catalog.getVersion(), DAY_MILLIS);
     measurePhase("compaction, until the first task", () -> compactionTaskCount > 0);
   }
 
@@ -188,20 +372,18 @@ public final class LargeCatalogBenchmark {
 
   private void measurePhase(String name, BooleanSupplier isDone) {
     long startNanos = System.nanoTime();
-    // The end of the previous event, and the longest event. The loop tests isDone between events.
-    long[] nanos = {startNanos, 0};
-    long simulatedMillis =
-        loop.runUntil(
-            () -> {
-              long nowNanos = System.nanoTime();
-              nanos[1] = Math.max(nanos[1], nowNanos - nanos[0]);
-              nanos[0] = nowNanos;
-              return isDone.getAsBoolean();
-            },
-            DAY_MILLIS);
+    long simulatedMillis = loop.runUntil(isDone, DAY_MILLIS);
+    TimedLoop.Maxima maxima = leaderLoop.takeMaxima();
     System.out.printf(
-        "%s: %.2f s of CPU, %.1f simulated s, longest event %d ms%n",
-        name, (System.nanoTime() - startNanos) / 1e9, simulatedMillis / 1e3, nanos[1] / 1_000_000);
+        "%s: %.2f s, %.1f simulated s; the leader's longest event: %d ms of CPU time, %d ms in all%n",
+        name,
+        (System.nanoTime() - startNanos) / 1e9,
+        simulatedMillis / 1e3,
+        maxima.cpuMillis(),
+        maxima.elapsedMillis());
+    if (maxima.cpuMillis() > SlowEventMonitor.SLOW_EVENT_MILLIS) {
+      slowPhaseNames.add(name);
+    }
   }
 
   private static long measureHeapBytes() {
@@ -223,7 +405,7 @@ public final class LargeCatalogBenchmark {
           copyCount++;
           return respondAfter(COPY_MILLIS, copy);
         });
-    sendHeartbeats(info, transport);
+    startNode(info, transport);
   }
 
   private void startComputeNode(String nodeId) {
@@ -236,7 +418,7 @@ public final class LargeCatalogBenchmark {
             .setHost(nodeId)
             .setIncarnation(1)
             .setCoreCount(1)
-            .setMemoryBudgetBytes(256 << 20)
+            .setMemoryBudgetBytes(2L << 30)
             .build();
     Transport transport = network.connect(nodeId, loop);
     LeaderClient leader = new LeaderClient(transport, loop, List.of(LEADER_ADDRESS));
@@ -264,7 +446,7 @@ public final class LargeCatalogBenchmark {
           reportCount[0] += response.getReportsCount();
           return respondAfter(TASK_MILLIS, response);
         });
-    sendHeartbeats(info, transport);
+    startNode(info, transport);
   }
 
   /** The stub executors have no accumulators. */
@@ -307,6 +489,20 @@ public final class LargeCatalogBenchmark {
     CompletableFuture<T> future = new CompletableFuture<>();
     loop.schedule(delayMillis, () -> future.complete(response));
     return future;
+  }
+
+  private void startNode(NodeInfo info, Transport transport) {
+    transport.register(
+        BlobMethods.DELETE_BLOBS, loop, _ -> completedFuture(Empty.getDefaultInstance()));
+    // An inventory of tiles fails, since an empty list would remove the node's replicas.
+    transport.register(
+        BlobMethods.LIST_BLOBS,
+        loop,
+        request ->
+            request.getKind() == BlobKind.BLOB_KIND_TILE
+                ? new CompletableFuture<>()
+                : completedFuture(ListBlobsResponse.getDefaultInstance()));
+    sendHeartbeats(info, transport);
   }
 
   /** {@code has_been_live} spares the stubs an inventory. */

@@ -4,6 +4,9 @@ import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An event loop on one daemon thread. An exception that escapes an action goes to the uncaught
@@ -11,6 +14,7 @@ import java.util.concurrent.TimeUnit;
  */
 public final class ThreadEventLoop implements EventLoop, AutoCloseable {
   private final ScheduledThreadPoolExecutor executor;
+  private volatile @Nullable SlowEventMonitor monitor;
 
   public ThreadEventLoop(String threadName) {
     executor =
@@ -20,6 +24,22 @@ public final class ThreadEventLoop implements EventLoop, AutoCloseable {
             new ThreadPoolExecutor.DiscardPolicy());
     executor.setRemoveOnCancelPolicy(true);
     executor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
+  }
+
+  /** Passes a description of the slow events from now on to {@code reporter}, on this loop. */
+  public void reportSlowEvents(Consumer<String> reporter) {
+    SlowEventMonitor started = new SlowEventMonitor(this::getMillis, reporter);
+    monitor = started;
+    Thread.ofPlatform()
+        .name("slow-event-monitor")
+        .daemon()
+        .start(
+            () -> {
+              while (!executor.isShutdown()) {
+                LockSupport.parkNanos(SlowEventMonitor.SAMPLE_INTERVAL_MILLIS * 1_000_000);
+                started.sampleStack();
+              }
+            });
   }
 
   @Override
@@ -49,9 +69,14 @@ public final class ThreadEventLoop implements EventLoop, AutoCloseable {
     executor.shutdown();
   }
 
-  private static void runAction(Runnable action) {
+  private void runAction(Runnable action) {
     try {
-      action.run();
+      SlowEventMonitor present = monitor;
+      if (present == null) {
+        action.run();
+      } else {
+        present.runEvent(action);
+      }
     } catch (Throwable failure) {
       Thread thread = Thread.currentThread();
       thread.getUncaughtExceptionHandler().uncaughtException(thread, failure);

@@ -1,13 +1,7 @@
 package io.kelvin.coordinator.http;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
-import static java.nio.file.StandardOpenOption.WRITE;
-
+import io.kelvin.catalog.CatalogSnapshot;
 import io.kelvin.catalog.CatalogState;
-import io.kelvin.consensus.ReplicatedState;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
@@ -18,14 +12,10 @@ import io.kelvin.transport.PayloadSource;
 import io.kelvin.transport.http.HttpRequest;
 import io.kelvin.transport.http.HttpResponse;
 import io.kelvin.transport.http.HttpRouter;
-import java.io.BufferedOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
-import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -44,14 +34,12 @@ final class BackupRoute {
   private final CatalogState catalog;
   private final EventLoop loop;
   private final Executor worker;
-  private final Path temporaryFile;
   private final AtomicBoolean isRunning = new AtomicBoolean();
 
-  BackupRoute(CatalogState catalog, EventLoop loop, Executor worker, Path dataDirectory) {
+  BackupRoute(CatalogState catalog, EventLoop loop, Executor worker) {
     this.catalog = catalog;
     this.loop = loop;
     this.worker = worker;
-    temporaryFile = dataDirectory.resolve("backup.tmp");
   }
 
   void addTo(HttpRouter localRouter, LeaderRouter leaderRouter, Forwarder forwarder) {
@@ -89,7 +77,7 @@ final class BackupRoute {
             loop);
   }
 
-  private CompletableFuture<ReplicatedState.Snapshot> captureSnapshot(
+  private CompletableFuture<CatalogSnapshot> captureSnapshot(
       String generation, long commandCount, int remainingCount) {
     String ownGeneration = Long.toHexString(catalog.getGenerationId());
     if (catalog.getGenerationId() != 0
@@ -107,39 +95,32 @@ final class BackupRoute {
         .thenCompose(_ -> captureSnapshot(generation, commandCount, remainingCount - 1));
   }
 
-  /** Writes the snapshot to a file first, so that the response can state its length. */
-  private HttpResponse createResponse(ReplicatedState.Snapshot snapshot) {
+  /**
+   * Encodes the snapshot twice, first for its length. A file would make the first byte wait for the
+   * disk, which takes a large catalog longer than the client waits.
+   */
+  private HttpResponse createResponse(CatalogSnapshot snapshot) {
     if (isRunning.getAndSet(true)) {
       throw new KelvinException(
           ErrorCode.UNAVAILABLE, "this coordinator is already sending a backup");
     }
-    FileSource source = null;
     try {
-      source =
-          new FileSource(
-              FileChannel.open(
-                  temporaryFile, CREATE, TRUNCATE_EXISTING, READ, WRITE, DELETE_ON_CLOSE));
-      OutputStream output =
-          new BufferedOutputStream(Channels.newOutputStream(source.file), BUFFER_BYTES);
-      snapshot.writeTo(output);
-      output.flush();
-      source.file.position(0);
       return HttpResponse.stream(
-          HttpResponse.BINARY_TYPE, source.file.size(), Payload.EMPTY, source);
-    } catch (IOException | RuntimeException failure) {
-      if (source != null) {
-        source.close();
-      }
+          HttpResponse.BINARY_TYPE,
+          snapshot.computeLength(),
+          Payload.EMPTY,
+          new SnapshotSource(snapshot.openStream()));
+    } catch (RuntimeException failure) {
       isRunning.set(false);
-      throw new KelvinException(ErrorCode.INTERNAL, "cannot write the backup: " + failure, failure);
+      throw failure;
     }
   }
 
-  private final class FileSource implements PayloadSource {
-    private final FileChannel file;
+  private final class SnapshotSource implements PayloadSource {
+    private final InputStream input;
 
-    FileSource(FileChannel file) {
-      this.file = file;
+    SnapshotSource(InputStream input) {
+      this.input = input;
     }
 
     @Override
@@ -147,25 +128,19 @@ final class BackupRoute {
       return CompletableFuture.supplyAsync(this::readBuffer, worker);
     }
 
+    /** Closing {@code input} would encode its remaining frames. */
     @Override
     public void close() {
-      try {
-        file.close();
-      } catch (IOException failure) {
-        throw new UncheckedIOException(failure);
-      } finally {
-        isRunning.set(false);
-      }
+      isRunning.set(false);
     }
 
     private Payload readBuffer() {
-      ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
+      byte[] bytes = new byte[BUFFER_BYTES];
       try {
-        file.read(buffer);
+        return Payload.wrap(ByteBuffer.wrap(bytes, 0, input.readNBytes(bytes, 0, bytes.length)));
       } catch (IOException failure) {
         throw new UncheckedIOException(failure);
       }
-      return Payload.wrap(buffer.flip());
     }
   }
 }

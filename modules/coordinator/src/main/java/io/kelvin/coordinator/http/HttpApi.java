@@ -71,7 +71,7 @@ public final class HttpApi implements HttpHandler {
         .addTo(leaderRouter);
     RetentionRoutes.addTo(leaderRouter);
     UserRoutes.addTo(localRouter, leaderRouter, forwarder, config.cluster().secret());
-    new BackupRoute(catalog, environment.loop(), worker, config.dataDirectory())
+    new BackupRoute(catalog, environment.loop(), worker)
         .addTo(localRouter, leaderRouter, forwarder);
     MetricsRoute.addTo(localRouter, coordinator, authenticator, worker);
     StaticRoutes.addTo(localRouter, worker);

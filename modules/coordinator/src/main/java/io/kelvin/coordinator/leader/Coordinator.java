@@ -66,8 +66,7 @@ public final class Coordinator implements ReplicatedLog.Listener {
     register(
         LeaderMethods.GET_MEMBERS,
         (leader, request) -> completedFuture(leader.getMembers(request)));
-    register(
-        LeaderMethods.LIST_TILES, (leader, request) -> completedFuture(leader.listTiles(request)));
+    register(LeaderMethods.LIST_TILES, LeaderServices::listTiles);
     register(
         LeaderMethods.AWAIT_IDENTICAL_QUERY,
         (leader, request) -> leader.queries().getIdenticalQueries().awaitQuery(request));
@@ -77,7 +76,7 @@ public final class Coordinator implements ReplicatedLog.Listener {
             leader
                 .term()
                 .awaitReadBarrier()
-                .thenApply(_ -> leader.replication().locateTiles(request)));
+                .thenCompose(_ -> leader.replication().locateTilesInSteps(request)));
     register(
         LeaderMethods.RESERVE_MEMORY, (leader, request) -> leader.queries().reserveMemory(request));
     register(

@@ -189,11 +189,12 @@ public record LeaderServices(
     return committed;
   }
 
-  TilePage listTiles(ListTilesRequest request) {
+  CompletableFuture<TilePage> listTiles(ListTilesRequest request) {
     // Dead nodes count, so that a failure does not change the regions.
     int computeNodeCount = membership.getNodes(node -> !node.isStorage()).size();
-    return term.getCatalog()
-        .listTiles(request.toBuilder().setComputeNodeCount(computeNodeCount).build());
+    return term.runRead(
+        term.getCatalog()
+            .startListing(request.toBuilder().setComputeNodeCount(computeNodeCount).build()));
   }
 
   GetMembersResponse getMembers(GetMembersRequest request) {

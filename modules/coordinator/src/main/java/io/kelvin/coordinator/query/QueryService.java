@@ -1,5 +1,6 @@
 package io.kelvin.coordinator.query;
 
+import io.kelvin.catalog.Catalog;
 import io.kelvin.coordinator.admission.Admission;
 import io.kelvin.coordinator.membership.FailureDetector;
 import io.kelvin.coordinator.membership.Membership;
@@ -43,6 +44,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -157,6 +159,23 @@ public final class QueryService {
             .setIdempotencyKey(idempotencyKey)
             .setTimeoutSeconds(timeoutSeconds)
             .setQueryFingerprint(query.fingerprint());
+    return narrowRadii(query, command, () -> acceptQuery(query, command));
+  }
+
+  /** Returns {@code action}'s result, after setting the footprint radii of {@code command}. */
+  private <T> CompletableFuture<T> narrowRadii(
+      Query query, AcceptQuery.Builder command, Supplier<CompletableFuture<T>> action) {
+    Catalog catalog = term.getCatalog();
+    if (!query.grid().hasFootprints() || catalog.getFeatureLevel() < FeatureLevels.QUERY_RADII) {
+      return action.get();
+    }
+    return term.runRead(catalog.startRadiusScan(catalog.createSpec(command.build())))
+        .thenAccept(command::setFootprintRadii)
+        .thenCompose(_ -> action.get());
+  }
+
+  private CompletableFuture<QueryRecord> acceptQuery(Query query, AcceptQuery.Builder command) {
+    String user = command.getUser();
     Feasibility.check(
         QueryModel.create(term.getCatalog().createSpec(command.build()), query),
         getUsableNodes(),
@@ -190,7 +209,12 @@ public final class QueryService {
    * Returns a compute node's explanation, as JSON, or refuses a query that is too large to plan.
    */
   public CompletableFuture<String> explainQuery(Query query, String user) {
-    QuerySpec spec = term.getCatalog().createSpec(createAcceptance(query, user).build());
+    AcceptQuery.Builder command = createAcceptance(query, user);
+    return narrowRadii(
+        query, command, () -> explainSpec(query, term.getCatalog().createSpec(command.build())));
+  }
+
+  private CompletableFuture<String> explainSpec(Query query, QuerySpec spec) {
     Feasibility.checkSize(
         QueryModel.create(spec, query), getUsableNodes(), term.getOptions().maxResultBytes());
     LayoutPins.Pin pin = term.getLayoutPins().pinLayout(query.dataset());

@@ -147,13 +147,22 @@ final class Inventory {
       }
       boolean isDue =
           (node.getState() == Node.State.STARTING || isRequested)
-              ? running.size() < MAX_CONCURRENT_COUNT
+              ? (node.getState() == Node.State.STARTING ? countCatalogScans() : running.size())
+                      < MAX_CONCURRENT_COUNT
                   && (failureMillis == null || nowMillis - failureMillis >= RETRY_DELAY_MILLIS)
               : node.isLive() && running.isEmpty() && nowMillis - endMillis >= periodMillis;
       if (isDue && !running.containsKey(node)) {
         startReconciliation(node);
       }
     }
+  }
+
+  /**
+   * Only these limit the inventories of starting nodes. After a power cut every disk needs minutes
+   * for its listing, and in turns they would exceed the outage timeout.
+   */
+  private long countCatalogScans() {
+    return running.values().stream().filter(other -> other.isScanningCatalog).count();
   }
 
   private void startReconciliation(Node node) {
@@ -200,6 +209,7 @@ final class Inventory {
     private final UnrecordedCopies.ReadBudget readBudget = new UnrecordedCopies.ReadBudget();
     private long[] expectedIds = {};
     private boolean isNodeMarked;
+    private boolean isScanningCatalog = true;
 
     /** The start of the wait for a page of the listing, or Long.MAX_VALUE outside such a wait. */
     private long pageRequestMillis = Long.MAX_VALUE;
@@ -221,6 +231,7 @@ final class Inventory {
               })
           .thenCompose(
               _ -> {
+                isScanningCatalog = false;
                 expectedIds = ids.build().sorted().distinct().toArray();
                 pageRequestMillis = term.getMillis();
                 return blobs.listTiles(info, this::isUrgent, this::comparePage);

@@ -128,8 +128,15 @@ public final class ReplicaSets {
   /** Reads {@code cursor} to its end, and lets other work run between the batches. */
   CompletableFuture<Void> scanTiles(
       Catalog.TileCursor cursor, Function<List<TileRecord>, CompletableFuture<?>> batchHandler) {
+    return scanTiles(cursor, BATCH_SIZE, batchHandler);
+  }
+
+  CompletableFuture<Void> scanTiles(
+      Catalog.TileCursor cursor,
+      int batchSize,
+      Function<List<TileRecord>, CompletableFuture<?>> batchHandler) {
     CompletableFuture<Void> completion = new CompletableFuture<>();
-    scanNextBatch(cursor, batchHandler, completion);
+    scanNextBatch(cursor, batchSize, batchHandler, completion);
     return completion;
   }
 
@@ -160,10 +167,11 @@ public final class ReplicaSets {
 
   private void scanNextBatch(
       Catalog.TileCursor cursor,
+      int batchSize,
       Function<List<TileRecord>, CompletableFuture<?>> batchHandler,
       CompletableFuture<Void> completion) {
     term.yieldLoop()
-        .thenCompose(_ -> batchHandler.apply(cursor.readNext(BATCH_SIZE)))
+        .thenCompose(_ -> batchHandler.apply(cursor.readNext(batchSize)))
         .whenComplete(
             (_, failure) -> {
               if (failure != null) {
@@ -171,7 +179,7 @@ public final class ReplicaSets {
               } else if (cursor.isDone()) {
                 completion.complete(null);
               } else {
-                scanNextBatch(cursor, batchHandler, completion);
+                scanNextBatch(cursor, batchSize, batchHandler, completion);
               }
             });
   }

@@ -39,6 +39,7 @@ import org.slf4j.LoggerFactory;
 public final class Replication {
   private static final Logger LOG = LoggerFactory.getLogger(Replication.class);
   private static final long CHECK_INTERVAL_MILLIS = 500;
+  private static final int LOCATED_FILES_PER_STEP = 256;
   private static final int MAX_NAMED_MEMBER_COUNT = 5;
 
   /** Lengthens the interval for many replica sets, so that checks take a bounded share of time. */
@@ -195,6 +196,23 @@ public final class Replication {
               }
               return Empty.getDefaultInstance();
             });
+  }
+
+  /** During an outage, a driver asks for every file of its window at once. */
+  public CompletableFuture<LocateTilesResponse> locateTilesInSteps(LocateTilesRequest request) {
+    LocateTilesResponse.Builder response = LocateTilesResponse.newBuilder();
+    List<Long> blobIds = request.getBlobIdsList();
+    return term.runRead(
+        () -> {
+          int start = response.getTilesCount();
+          int end = Math.min(blobIds.size(), start + LOCATED_FILES_PER_STEP);
+          response.mergeFrom(
+              locateTiles(
+                  LocateTilesRequest.newBuilder()
+                      .addAllBlobIds(blobIds.subList(start, end))
+                      .build()));
+          return end == blobIds.size() ? Optional.of(response.build()) : Optional.empty();
+        });
   }
 
   public LocateTilesResponse locateTiles(LocateTilesRequest request) {

@@ -42,6 +42,7 @@ public final class LeaderTerm {
 
   private final Environment environment;
   private final LayoutPins layoutPins;
+  private final ReadQueue reads;
   private final long number;
   private final long runningTimeOffsetMillis;
   private long fenceSequence;
@@ -55,6 +56,7 @@ public final class LeaderTerm {
   public LeaderTerm(Environment environment, long number, long runningTimeOffsetMillis) {
     this.environment = environment;
     layoutPins = new LayoutPins(environment.catalog());
+    reads = new ReadQueue(environment.loop(), this::checkNotEnded);
     this.number = number;
     nextBlobId = environment.catalog().getNextBlobId();
     this.runningTimeOffsetMillis = runningTimeOffsetMillis;
@@ -241,6 +243,11 @@ public final class LeaderTerm {
         .exchange(address, method, Envelope.of(request), timeoutMillis)
         .thenApply(Envelope::payload)
         .whenCompleteAsync((_, _) -> {}, getLoop());
+  }
+
+  /** Runs the first step of {@code read} at once, and each further one in an event of its own. */
+  public <T> CompletableFuture<T> runRead(Catalog.StepwiseRead<T> read) {
+    return reads.runRead(read);
   }
 
   /** Completes after the work that is already queued on the event loop. */
