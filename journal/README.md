@@ -129,6 +129,7 @@ One file per design decision, with every option, its numbers and the wrong guess
 - [The checks of compaction](compaction-checks.md)
 - [Compaction by default](compaction-by-default.md)
 - [Compaction's minimum share](compaction-share.md)
+- [Resuming a compaction under a new leader](resumable-compaction.md)
 - [Full-size disk reads](full-reads.md)
 - [The read window: sharing reads in the disks' queues](read-window.md)
 - [A denser codec at compaction](dense-codec.md)

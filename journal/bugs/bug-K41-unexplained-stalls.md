@@ -32,10 +32,21 @@ is only its likely explanation. Start a test that pauses nodes from a shell that
 - **Tests.** `LivenessTest.lateHeartbeatsExtendTheTimeoutOnlyWhileTheyLast`, and `StarvedHostTest`, in which each storage and compute node runs for 50 ms
   between pauses of up to 20 s, until the first of four queries ends. Over its seeds 0 to 19, false deaths fell from 632 to 76, and failed queries from 27 of 80 to none.
   The run with real processes was not repeated.
-- **Open.** A recount after the fix of K362 gave 45 false deaths in 12 of those 20 seeds, and no failed query of 80. Seeds 0 and 1 have none.
-  Seed 18 has 10, and is expected to fail; a wrong result or a lost tile fails it outright. Until most nodes have sent
-  a late heartbeat, starvation cannot be told from their failure. The drivers' eviction timeouts are unchanged.
-- **Rejected, untried.** Raising the limit of 12 s as soon as a few nodes have sent a late heartbeat. Nodes that pause and then crash look the same, and [K362](bug-K362-stale-starvation-extension.md) requires their detection in 14 s.
+- **A wrong count.** `StarvedHostTest` also counted the nodes that the simulation's final downloads crash or pause on purpose, so the figures above are too high. It now counts until the queries have ended.
+- **Second fix.** The longest pauses end last, so the median lags when starvation starts. While most nodes are late or silent, and two have sent a late heartbeat within about 14 s,
+  the extension is three times the highest lateness. That evidence expires, so nodes that pause and then crash are still detected in 14 s ([K362](bug-K362-stale-starvation-extension.md)).
+  Its test is `LivenessTest.unevenStarvationKillsNoNode`. The run with real processes was not repeated.
+
+  | Lateness that is multiplied | False deaths in `StarvedHostTest` |
+  |---|---|
+  | The median | 38 in seeds 0 to 59 |
+  | The second highest | 12 in seeds 0 to 59 |
+  | The second highest, by 8 | Not counted: it fails `starvedMachineKillsOnlyTheSilentNode` |
+  | The highest (chosen) | 7 in seeds 0 to 149 |
+
+- **Third fix.** A death discarded the node's arrivals, so nodes that were always 20 s late died after every heartbeat. The gap that ends a false death now counts as its lateness, up to 60 s, until its next heartbeat.
+  If most nodes crash within one heartbeat of such a return, their detection takes as long as that gap. `suddenStarvationKillsNoNode` requires that no node dies twice.
+- **Open.** Until two nodes have sent a late heartbeat, starvation cannot be told from their failure. `LivenessTest.suddenStarvationKillsNoNode` is expected to fail. The drivers' eviction timeouts are unchanged.
 - **Promises.** None is broken. The guarantees tolerate that "one coordinator, one storage node and any but one of the compute nodes may fail at the same time";
   here all nodes pause, and a query that fails does so with an explicit error (P4).
 

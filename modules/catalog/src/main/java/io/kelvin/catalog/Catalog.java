@@ -14,6 +14,7 @@ import io.kelvin.protocol.proto.ListTilesRequest;
 import io.kelvin.protocol.proto.NodeRecord;
 import io.kelvin.protocol.proto.QueryRecord;
 import io.kelvin.protocol.proto.QuerySpec;
+import io.kelvin.protocol.proto.RecordCompactionStep;
 import io.kelvin.protocol.proto.RequestReply;
 import io.kelvin.protocol.proto.Retention;
 import io.kelvin.protocol.proto.SegmentRecord;
@@ -284,6 +285,9 @@ public interface Catalog {
   long getNextBlobId();
 
   long getCollectionWatermark();
+
+  /** Returns the steps of unfinished compactions, ascending by compaction id and step number. */
+  List<RecordCompactionStep> listCompactionSteps();
 
   /** Returns the starts of the reservations above the watermark, in ascending order. */
   List<Allocation> getAllocations();

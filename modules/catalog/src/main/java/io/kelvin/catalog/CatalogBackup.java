@@ -39,6 +39,7 @@ public final class CatalogBackup {
     }
     String sha256 = HexFormat.of().formatHex(digest.digest());
     tables.blobIds.endGeneration();
+    tables.compactionSteps.removeCompactionsBelow(Long.MAX_VALUE);
     LogIdentity.recordRestore(raftDirectory, sha256);
     SnapshotStore.initializeDirectory(raftDirectory, tables.captureSnapshot());
     return new Summary(sha256, tables.history.getVersion(), tables.users.getUsers());

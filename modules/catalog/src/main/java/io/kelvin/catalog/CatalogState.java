@@ -24,6 +24,7 @@ import io.kelvin.protocol.proto.ListTilesRequest;
 import io.kelvin.protocol.proto.NodeRecord;
 import io.kelvin.protocol.proto.QueryRecord;
 import io.kelvin.protocol.proto.QuerySpec;
+import io.kelvin.protocol.proto.RecordCompactionStep;
 import io.kelvin.protocol.proto.RequestReply;
 import io.kelvin.protocol.proto.ReserveBlobRange;
 import io.kelvin.protocol.proto.Retention;
@@ -210,8 +211,10 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
           result.setQuery(
               queries.cancelQuery(command.getCancelQuery().getQueryId(), time, runningTime));
       case EXPIRE -> applyExpire(command, retentionTime, result);
-      case ADVANCE_WATERMARK ->
-          tables.blobIds.advanceWatermark(command.getAdvanceWatermark().getBlobId());
+      case ADVANCE_WATERMARK -> {
+        tables.blobIds.advanceWatermark(command.getAdvanceWatermark().getBlobId());
+        tables.compactionSteps.removeCompactionsBelow(getCollectionWatermark());
+      }
       case ENABLE_COLLECTION -> tables.blobIds.enableCollection(command.getEnableCollection());
       case PUT_USER -> tables.users.putUser(command.getPutUser().getUser());
       case REMOVE_USER -> tables.users.removeUser(command.getRemoveUser().getName());
@@ -228,10 +231,17 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
       case RECORD_REPLY -> tables.replies.recordReply(command.getRecordReply());
       case RAISE_FEATURE_LEVEL ->
           nodes.raiseFeatureLevel(command.getRaiseFeatureLevel().getLevel());
-      case SWAP_FILES ->
-          result.setLayoutVersion(
-              tables.swapCommands.swapFiles(
-                  command.getSwapFiles(), getOldestReadableVersion(), retentionTime));
+      case RECORD_COMPACTION_STEP ->
+          tables.compactionSteps.recordStep(
+              command.getRecordCompactionStep(), getFeatureLevel(), getCollectionWatermark());
+      case FORGET_COMPACTION ->
+          tables.compactionSteps.removeCompaction(command.getForgetCompaction().getCompactionId());
+      case SWAP_FILES -> {
+        result.setLayoutVersion(
+            tables.swapCommands.swapFiles(
+                command.getSwapFiles(), getOldestReadableVersion(), retentionTime));
+        tables.compactionSteps.removeCompaction(command.getSwapFiles().getCompactionId());
+      }
       case RELEASE_FILES -> tables.swapCommands.releaseFiles(command.getReleaseFiles(), result);
       case ADOPT_SEGMENTS ->
           tables.adoptionCommands.adoptSegments(command.getAdoptSegments(), retentionTime);
@@ -680,6 +690,11 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
   @Override
   public long getNextBlobId() {
     return tables.blobIds.getNextId();
+  }
+
+  @Override
+  public List<RecordCompactionStep> listCompactionSteps() {
+    return tables.compactionSteps.listSteps();
   }
 
   @Override

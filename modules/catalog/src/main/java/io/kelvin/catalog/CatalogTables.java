@@ -2,6 +2,7 @@ package io.kelvin.catalog;
 
 import com.google.protobuf.MessageLite;
 import io.kelvin.protocol.proto.QueryRecord;
+import io.kelvin.protocol.proto.RecordCompactionStep;
 import io.kelvin.protocol.proto.Retention;
 import io.kelvin.protocol.proto.StoredCatalog;
 import io.kelvin.protocol.proto.StoredDataset;
@@ -16,8 +17,9 @@ import java.util.function.Consumer;
 
 /**
  * Everything that the catalog stores, and its snapshot format. The {@link SnapshotFrames frames} of
- * a snapshot are one StoredCatalog, each QueryRecord, and each StoredDataset followed by its {@link
- * RowBlock#capture blocks} and each StoredSegment. Indexes are rebuilt on reading.
+ * a snapshot are one StoredCatalog, each QueryRecord, each RecordCompactionStep, and each
+ * StoredDataset followed by its {@link RowBlock#capture blocks} and each StoredSegment. Indexes are
+ * rebuilt on reading.
  */
 final class CatalogTables {
   final TileTable tiles = new TileTable();
@@ -30,6 +32,7 @@ final class CatalogTables {
   final UserTable users = new UserTable();
   final LayoutTable layouts = new LayoutTable();
   final ReplyTable replies = new ReplyTable();
+  final CompactionSteps compactionSteps = new CompactionSteps();
   final TileCommands tileCommands = new TileCommands(tiles, history, nodes, blobIds);
   final BulkDeletion bulkDeletion = new BulkDeletion(tiles, history);
   final SwapCommands swapCommands = new SwapCommands(tiles, history, nodes, blobIds);
@@ -43,6 +46,7 @@ final class CatalogTables {
 
   CatalogSnapshot captureSnapshot() {
     List<QueryRecord> queryRecords = queries.getQueries();
+    List<RecordCompactionStep> steps = compactionSteps.listSteps();
     StoredCatalog.Builder stored =
         StoredCatalog.newBuilder()
             .addAllUsers(users.getUsers())
@@ -51,6 +55,7 @@ final class CatalogTables {
             .setStateDigest(digest.getValue())
             .addAllReplies(replies.getReplies())
             .setQueryCount(queryRecords.size())
+            .setCompactionStepCount(steps.size())
             .setDatasetCount(tiles.getDatasets().size());
     history.save(stored);
     changes.save(stored);
@@ -64,6 +69,7 @@ final class CatalogTables {
         _ -> ReplicaSets.save(replicaSets, withoutReplicaSets.toBuilder()).build().toByteArray();
     frameGroups.add(List.of(firstFrame));
     frameGroups.add(queryRecords.stream().map(CatalogTables::createFrame).toList());
+    frameGroups.add(steps.stream().map(CatalogTables::createFrame).toList());
     for (Dataset dataset : tiles.getDatasets().values()) {
       StoredDataset.Builder header =
           dataset.summary().save().setSegmentCount(dataset.blocks().size());
@@ -104,6 +110,10 @@ final class CatalogTables {
     stored.getUsersList().forEach(tables.users::putUser);
     for (int index = 0; index < stored.getQueryCount(); index++) {
       tables.queries.putQuery(QueryRecord.parseFrom(SnapshotFrames.readFrame(input)));
+    }
+    for (int index = 0; index < stored.getCompactionStepCount(); index++) {
+      tables.compactionSteps.putStep(
+          RecordCompactionStep.parseFrom(SnapshotFrames.readFrame(input)));
     }
     CompletableFuture<?>[] indexed = {CompletableFuture.completedFuture(null)};
     for (int index = 0; index < stored.getDatasetCount(); index++) {

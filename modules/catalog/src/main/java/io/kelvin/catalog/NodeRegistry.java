@@ -123,7 +123,8 @@ final class NodeRegistry {
           info.getIncarnation(),
           info.getNodeId());
     }
-    NodeRecord.Builder updated = known.toBuilder().setInfo(info).setIsDropped(false);
+    NodeRecord.Builder updated =
+        known.toBuilder().setInfo(info).setIsDropped(false).clearAbsenceStartMillis();
     if (known.getInfo().getIncarnation() != info.getIncarnation()) {
       updated.clearRetiredIncarnations().addRetiredIncarnations(known.getInfo().getIncarnation());
       known.getRetiredIncarnationsList().stream()
@@ -136,7 +137,10 @@ final class NodeRegistry {
   NodeRecord dropNode(DropNode command) {
     NodeRecord node = getNode(command.getNodeId());
     return node.getInfo().getIncarnation() == command.getIncarnation()
-        ? putNode(node.toBuilder().setIsDropped(true))
+        ? putNode(
+            node.toBuilder()
+                .setIsDropped(true)
+                .setAbsenceStartMillis(command.getAbsenceStartMillis()))
         : node;
   }
 

@@ -20,6 +20,7 @@ import io.kelvin.protocol.proto.DropNode;
 import io.kelvin.protocol.proto.EnableCollection;
 import io.kelvin.protocol.proto.Expire;
 import io.kelvin.protocol.proto.FinishQueryRequest;
+import io.kelvin.protocol.proto.ForgetCompaction;
 import io.kelvin.protocol.proto.KeptState;
 import io.kelvin.protocol.proto.LayoutRecord;
 import io.kelvin.protocol.proto.NodeInfo;
@@ -28,6 +29,7 @@ import io.kelvin.protocol.proto.PlanShape;
 import io.kelvin.protocol.proto.PutUser;
 import io.kelvin.protocol.proto.QueryRecord;
 import io.kelvin.protocol.proto.RaiseFeatureLevel;
+import io.kelvin.protocol.proto.RecordCompactionStep;
 import io.kelvin.protocol.proto.RecordSources;
 import io.kelvin.protocol.proto.RegisterNode;
 import io.kelvin.protocol.proto.ReleaseFiles;
@@ -297,6 +299,15 @@ final class RandomCommands {
               RaiseFeatureLevel.newBuilder()
                   .setLevel(
                       random.nextInt(20) == 0 ? FeatureLevels.LATEST : FeatureLevels.INITIAL));
+      case RECORD_COMPACTION_STEP ->
+          command.setRecordCompactionStep(
+              RecordCompactionStep.newBuilder()
+                  .setCompactionId(tile.getBlobId())
+                  .setStepNumber(random.nextInt(2))
+                  .setStep(drawHash()));
+      case FORGET_COMPACTION ->
+          command.setForgetCompaction(
+              ForgetCompaction.newBuilder().setCompactionId(tile.getBlobId()));
       case SWAP_FILES -> command.setSwapFiles(drawSwap(dataset));
       case RELEASE_FILES ->
           command.setReleaseFiles(

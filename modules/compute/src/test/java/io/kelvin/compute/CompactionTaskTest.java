@@ -10,6 +10,13 @@ import com.google.protobuf.MessageLite;
 import io.kelvin.cluster.NodeRuntime;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
+import io.kelvin.format.PackedColumn;
+import io.kelvin.format.PackedType;
+import io.kelvin.format.Packing;
+import io.kelvin.format.SegmentLimits;
+import io.kelvin.format.Shape;
+import io.kelvin.format.Strides;
+import io.kelvin.format.TileData;
 import io.kelvin.format.TileEncoder;
 import io.kelvin.format.TileIndex;
 import io.kelvin.protocol.BlobHeader;
@@ -47,11 +54,15 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compaction's tasks on real compute and storage nodes; the test is the leader. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -82,28 +93,28 @@ final class CompactionTaskTest {
       addresses.add(nodes.getLast().getInfo().getAddress());
     }
     for (int id = 1; id <= TILE_COUNT; id++) {
-      ByteBuffer bytes =
-          ByteBuffer.wrap(
-              TileEncoder.encode(
-                      SyntheticDataset.ofSwaths(TILE_COUNT, TILE_SIZE, 1).generateTile(id - 1))
-                  .bytes());
-      for (String address : addresses) {
-        BlobWriter.write(
-                cluster.leader, address, BlobMessages.createTileId(id), bytes, TIMEOUT_MILLIS)
-            .join();
-      }
-      TileIndex index = TileIndex.parse(bytes);
       tiles.add(
-          CompactionInput.newBuilder()
-              .setBlobId(id)
-              .setVersion(id)
-              .setTileId("tile-" + id)
-              .setContentHash("0" + id)
-              .setIndexLength(index.getIndexLength())
-              .setChunkCount(index.getChunkCount())
-              .addAllReplicaAddresses(addresses)
-              .build());
+          storeTile(id, SyntheticDataset.ofSwaths(TILE_COUNT, TILE_SIZE, 1).generateTile(id - 1)));
     }
+  }
+
+  private CompactionInput storeTile(long id, TileData data) {
+    ByteBuffer bytes = ByteBuffer.wrap(TileEncoder.encode(data).bytes());
+    for (String address : addresses) {
+      BlobWriter.write(
+              cluster.leader, address, BlobMessages.createTileId(id), bytes, TIMEOUT_MILLIS)
+          .join();
+    }
+    TileIndex index = TileIndex.parse(bytes);
+    return CompactionInput.newBuilder()
+        .setBlobId(id)
+        .setVersion(id)
+        .setTileId("tile-" + id)
+        .setContentHash("0" + id)
+        .setIndexLength(index.getIndexLength())
+        .setChunkCount(index.getChunkCount())
+        .addAllReplicaAddresses(addresses)
+        .build();
   }
 
   @AfterEach
@@ -143,6 +154,56 @@ final class CompactionTaskTest {
         Map.of(1L, TILE_READING_COUNT, 3L, TILE_READING_COUNT),
         countReadings(compactInputs(inputs)));
     assertEquals(List.of(), RelayCluster.listFiles(cluster.compute, "drafts"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void plansWritableSegmentsForFilesWithTheirOwnPackingOrVariables(boolean hasOwnNames) {
+    List<CompactionInput> inputs = new ArrayList<>();
+    List<TileIndex> indexes = new ArrayList<>();
+    for (int file = 0; file < 120; file++) {
+      TileData data = createPoint(hasOwnNames ? "file" + file : "shared", 1 + file);
+      inputs.add(storeTile(10_000 + file, data));
+      indexes.add(TileIndex.parse(ByteBuffer.wrap(TileEncoder.encode(data).bytes())));
+    }
+    CompactionTaskResult result = runTask(createPlanRequest(inputs));
+    int chunkCount = 0;
+    for (SegmentGroup group : result.getPlan().getGroupsList()) {
+      for (SegmentPlan segment : group.getSegmentsList()) {
+        SegmentLimits limits = new SegmentLimits();
+        segment.getInputIndicesList().forEach(input -> limits.addChunk(indexes.get(input), 0));
+        assertTrue(limits.isWithinLimits(), segment.getInputIndicesCount() + " files");
+        chunkCount += segment.getInputIndicesCount();
+      }
+    }
+    assertEquals(inputs.size(), chunkCount, result.getErrorMessage());
+  }
+
+  /** Returns one reading of 400 variables. */
+  private static TileData createPoint(String namePrefix, double scale) {
+    Shape shape = Shape.ofPoints(1);
+    Strides strides = shape.getDenseStrides();
+    Function<String, PackedColumn> createCoordinate =
+        name ->
+            new PackedColumn(
+                name, "", PackedType.FLOAT64, new double[1], strides, Packing.IDENTITY);
+    Packing packing = Packing.IDENTITY.withScaling(scale, 0, false);
+    return new TileData(
+        shape,
+        createCoordinate.apply("lat"),
+        createCoordinate.apply("lon"),
+        PackedColumn.ofTime(new long[1], strides),
+        IntStream.range(0, 400)
+            .mapToObj(
+                index ->
+                    new PackedColumn(
+                        namePrefix + "_" + index,
+                        "",
+                        PackedType.INT16,
+                        new short[1],
+                        strides,
+                        packing))
+            .toList());
   }
 
   @Test

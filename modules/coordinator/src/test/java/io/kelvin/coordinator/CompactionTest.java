@@ -12,6 +12,7 @@ import io.kelvin.coordinator.term.CompactionOptions;
 import io.kelvin.coordinator.term.LayoutPins;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.fakes.KnownBugs;
+import io.kelvin.protocol.BlobMethods;
 import io.kelvin.protocol.CompactionMethods;
 import io.kelvin.protocol.FeatureLevels;
 import io.kelvin.protocol.LeaderMethods;
@@ -22,6 +23,7 @@ import io.kelvin.protocol.proto.CompactionTaskResult;
 import io.kelvin.protocol.proto.DeleteTile;
 import io.kelvin.protocol.proto.FileLayout;
 import io.kelvin.protocol.proto.ReserveMemoryRequest;
+import io.kelvin.protocol.proto.SegmentGroup;
 import io.kelvin.protocol.proto.SegmentRecord;
 import io.kelvin.protocol.proto.TileUpload;
 import java.util.ArrayList;
@@ -514,6 +516,7 @@ final class CompactionTest {
 
   @Test
   void batchContinuesAfterAnElection() {
+    featureLevel = FeatureLevels.LATEST;
     startCluster(false, AMPLE_SPACE_BYTES, 4);
     assertNull(compactDataset().error());
     long expectedBuildCount = compactor.countBuildRequests();
@@ -523,11 +526,138 @@ final class CompactionTest {
     cluster.electLeader(1);
     cluster.loop.runFor(2_000);
     assertNull(compactDataset().error());
+    assertEquals(expectedBuildCount, compactor.countBuildRequests());
+    assertOnlyRecordedFilesAreStored();
+  }
+
+  @Test
+  void batchFinishesAlthoughEachTaskOutlastsManyTerms() {
+    featureLevel = FeatureLevels.LATEST;
+    startCluster(false, AMPLE_SPACE_BYTES, 12);
+    compactor.buildMillis = 2 * TestCluster.UPLOAD_TIMEOUT_MILLIS;
+    cluster.await(requestCompaction(Long.MAX_VALUE, 1_000));
+    runElections(40, 11_000);
+    assertEquals(0, getLayout().getUncompactedTileCount());
+    assertEquals(1 + 6, compactor.requests.size());
+    assertEquals(List.of(), cluster.catalog.listCompactionSteps());
+    assertOnlyRecordedFilesAreStored();
+  }
+
+  @Test
+  void newLeaderRepeatsOnlyTheTasksWhoseLeasesHaveEnded() {
+    featureLevel = FeatureLevels.LATEST;
+    startCluster(false, AMPLE_SPACE_BYTES, 6);
+    startSlowBuilds();
+    cluster.loop.runUntil(() -> compactor.countBuildRequests() == 3, 60_000);
+    cluster.loop.runFor(1_000);
+    cluster.electLeader(1);
+    compactor.expireLeases();
+    cluster.loop.runFor(1_000);
+    assertNull(compactDataset().error());
+    assertEquals(4, compactor.countBuildRequests());
+    assertOnlyRecordedFilesAreStored();
+  }
+
+  @Test
+  void electionsDoNotHideATaskThatMakesNoProgress() {
+    featureLevel = FeatureLevels.LATEST;
+    startCluster(false, AMPLE_SPACE_BYTES, 2);
+    compactor.buildMillis = Integer.MAX_VALUE;
+    cluster.await(requestCompaction(Long.MAX_VALUE, 1_000));
+    compactor.buildMillis = 0;
+    runElections(12, 30_000);
+    assertEquals(0, getLayout().getUncompactedTileCount());
+    assertEquals(2, compactor.countBuildRequests());
+  }
+
+  @Test
+  void inputsAreReleasedAlthoughReadingTheSegmentsOutlastsATerm() {
+    featureLevel = FeatureLevels.LATEST;
+    startCluster(false, AMPLE_SPACE_BYTES, 40);
+    cluster.network.responseDelayMillis =
+        call -> call.method().equals(BlobMethods.CONFIRM_BLOB) ? 3_000 : 1;
+    cluster.await(requestCompaction(Long.MAX_VALUE, 3_000));
+    runElections(30, 5_000);
+    assertEquals(0, getLayout().getUncompactedTileCount());
+    long retiredCount = getLayout().getRetiredFileCount();
+    cluster.loop.runUntil(() -> getLayout().getRetiredFileCount() == 0, 120_000);
     KnownBugs.expectFailure(
-        "K848",
-        compactor.countBuildRequests() > expectedBuildCount,
-        "%d build tasks ran instead of %d"
-            .formatted(compactor.countBuildRequests(), expectedBuildCount));
+        "K1083", retiredCount > 0, retiredCount + " inputs were kept until the elections ended");
+  }
+
+  @Test
+  void abandonedBatchIsNotResumed() {
+    featureLevel = FeatureLevels.LATEST;
+    startCluster(false, AMPLE_SPACE_BYTES, 4);
+    assertNothingIsSwapped(
+        ErrorCode.UNAVAILABLE,
+        result -> result.hasPlan() ? result : createFailure(ErrorCode.UNAVAILABLE));
+    int requestCount = compactor.requests.size();
+    runElections(1, 10_000);
+    assertEquals(requestCount, compactor.requests.size());
+  }
+
+  @Test
+  void resumedBatchLeavesOutATileThatHasBeenPurged() {
+    featureLevel = FeatureLevels.LATEST;
+    startCluster(false, AMPLE_SPACE_BYTES, 4);
+    compactor.buildMillis = 2 * TestCluster.RETENTION_MILLIS;
+    cluster.await(requestCompaction(Long.MAX_VALUE, 1_000));
+    DeleteTile.Builder deletion =
+        DeleteTile.newBuilder().setDataset(DATASET).setTileId("tile-0").setRequestId("deletion");
+    cluster.await(cluster.getLeader().term().submit(Command.newBuilder().setDeleteTile(deletion)));
+    runElections(10, 30_000);
+    assertEquals(0, getLayout().getUncompactedTileCount());
+    assertEquals(1, getLayout().getStaleSegmentCount());
+    assertEquals(2, compactor.countBuildRequests());
+  }
+
+  @Test
+  void halvesABatchWhoseSwapWouldExceedACommandBeforeBuildingIt() {
+    startCluster(false, AMPLE_SPACE_BYTES, 0);
+    // Each chunk becomes a segment of its own, which takes over 100 bytes of the swap.
+    int chunkCount = 40_000;
+    for (int index = 0; index < 2; index++) {
+      TileUpload upload =
+          cluster.createUpload("tile-" + tileCount++, "00").toBuilder().setKeepBoth(true).build();
+      CommitUploadRequest.Builder commit =
+          cluster.writeCopies(upload, cluster.await(cluster.placeTile(upload))).toBuilder();
+      commit.getSectionsBuilder(0).setChunkCount(chunkCount).setReadingCount(chunkCount);
+      cluster.await(
+          cluster.callLeader(
+              LeaderMethods.COMMIT_UPLOAD, commit.setPositionHash(tileCount).build()));
+    }
+    compactor.buildMillis = Integer.MAX_VALUE;
+    compactor.changeResult =
+        (request, _) -> {
+          CompactionTaskResult.Builder result = CompactionTaskResult.newBuilder();
+          for (int input = 0; request.hasPlan() && input < request.getInputsCount(); input++) {
+            SegmentGroup.Builder group = result.getPlanBuilder().addGroupsBuilder();
+            for (int chunk = 0; chunk < chunkCount; chunk++) {
+              group
+                  .addSegmentsBuilder()
+                  .addInputIndices(input)
+                  .addFirstChunks(chunk)
+                  .addChunkCounts(1);
+            }
+          }
+          return result.build();
+        };
+    cluster.await(requestCompaction(Long.MAX_VALUE, 1_000));
+    assertEquals(
+        List.of(1),
+        compactor.requests.stream()
+            .filter(request -> request.hasBuild())
+            .map(request -> request.getInputsCount())
+            .distinct()
+            .toList());
+  }
+
+  private void runElections(int electionCount, long termMillis) {
+    for (int election = 1; election <= electionCount; election++) {
+      cluster.electLeader(election % 3);
+      cluster.loop.runFor(termMillis);
+    }
   }
 
   private void startCluster(boolean isBackground, long spareBytes, int tileCount) {

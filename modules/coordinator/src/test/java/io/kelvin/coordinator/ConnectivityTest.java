@@ -5,7 +5,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import io.kelvin.coordinator.membership.Node;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.fakes.FakeNetwork;
-import io.kelvin.fakes.KnownBugs;
 import io.kelvin.protocol.BlobMethods;
 import io.kelvin.protocol.DriverMethods;
 import io.kelvin.protocol.proto.HeartbeatRequest;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -72,14 +72,29 @@ class ConnectivityTest {
   }
 
   @Test
-  void nodeThatOnlyTheFollowersReachStaysLive() {
+  void nodeThatOnlyTheFollowersReachBecomesLiveAgain() {
     FakeNode node = cluster.storageNodes.getFirst();
     cutLinks(List.of("c0:1"), List.of(node));
     cluster.loop.runFor(60_000);
-    KnownBugs.expectFailure(
-        "K854",
-        cluster.getMember(node).getState() == Node.State.DEAD,
-        "a node that two of three coordinators reach counts as dead");
+    assertEquals(Node.State.LIVE, cluster.getMember(node).getState());
+    cluster.loop.runFor(120_000);
+    assertEquals(2, getTermNumber());
+  }
+
+  @Test
+  void coordinatorsThatEachMissOneNodeCauseNoElection() {
+    blockCalls(
+        call ->
+            IntStream.range(0, 3)
+                .anyMatch(
+                    index ->
+                        isBlockedInbound(
+                            call,
+                            "c%d:1".formatted(index),
+                            cluster.storageNodes.get(index).getInfo().getAddress())));
+    cluster.loop.runFor(180_000);
+    assertEquals(Node.State.DEAD, cluster.getMember(cluster.storageNodes.getFirst()).getState());
+    assertEquals(1, getTermNumber());
   }
 
   @Test

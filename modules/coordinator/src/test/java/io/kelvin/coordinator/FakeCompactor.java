@@ -1,6 +1,8 @@
 package io.kelvin.coordinator;
 
 import io.kelvin.core.Bounds;
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.CompactionMethods;
 import io.kelvin.protocol.PackedBox;
 import io.kelvin.protocol.proto.BuildSegmentsTask;
@@ -29,7 +31,7 @@ import java.util.function.BiFunction;
 final class FakeCompactor {
   private static final long READINGS_PER_TILE = 50;
 
-  private record Task(long endMillis, CompactionTaskResult result) {}
+  private record Task(long startMillis, long endMillis, CompactionTaskResult result) {}
 
   final List<StartCompactionTaskRequest> requests = new ArrayList<>();
   long buildMillis = 100;
@@ -54,6 +56,10 @@ final class FakeCompactor {
         CompactionMethods.POLL_TASK, cluster.loop, id -> pollTask(tasksById.get(id.getTaskId())));
   }
 
+  void expireLeases() {
+    tasksById.clear();
+  }
+
   long countBuildRequests() {
     return requests.stream().filter(StartCompactionTaskRequest::hasBuild).count();
   }
@@ -69,13 +75,19 @@ final class FakeCompactor {
     }
     long endMillis = cluster.loop.getMillis() + (request.hasBuild() ? buildMillis : 0);
     tasksById.put(
-        request.getTaskId(), new Task(endMillis, changeResult.apply(request, result.build())));
+        request.getTaskId(),
+        new Task(cluster.loop.getMillis(), endMillis, changeResult.apply(request, result.build())));
     return CompletableFuture.completedFuture(Empty.getDefaultInstance());
   }
 
   private CompletableFuture<CompactionTaskStatus> pollTask(Task task) {
+    if (task == null) {
+      throw new KelvinException(ErrorCode.NOT_FOUND, "this node has no such compaction task");
+    }
     long remainingMillis = task.endMillis() - cluster.loop.getMillis();
-    CompactionTaskStatus.Builder status = CompactionTaskStatus.newBuilder();
+    CompactionTaskStatus.Builder status =
+        CompactionTaskStatus.newBuilder()
+            .setStallMillis(cluster.loop.getMillis() - task.startMillis());
     if (remainingMillis <= CompactionMethods.POLL_HOLD_MILLIS) {
       status.setResult(task.result());
     }

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.kelvin.coordinator.membership.Node;
 import io.kelvin.core.ErrorCode;
+import io.kelvin.fakes.KnownBugs;
 import io.kelvin.protocol.LeaderMethods;
 import io.kelvin.protocol.proto.ClusterState;
 import io.kelvin.protocol.proto.GetMembersRequest;
@@ -82,6 +83,28 @@ class LivenessTest {
     nodes.getFirst().kill();
     cluster.loop.runFor(3_000);
     assertEquals(List.of(nodes.getFirst().id), deadNodeIds);
+  }
+
+  /** The longest pauses end last, so the median of the heartbeats that have arrived is too low. */
+  @Test
+  void unevenStarvationKillsNoNode() {
+    List<FakeNode> nodes = new ArrayList<>(cluster.storageNodes);
+    nodes.addAll(cluster.computeNodes);
+    nodes.subList(0, 5).forEach(node -> node.heartbeatDelayMillis = 3_000);
+    nodes.subList(5, 7).forEach(node -> node.heartbeatDelayMillis = 9_000);
+    nodes.subList(7, 10).forEach(node -> node.heartbeatDelayMillis = 20_000);
+    cluster.loop.runFor(100_000);
+    assertEquals(List.of(), deadNodeIds);
+  }
+
+  @Test
+  void suddenStarvationKillsNoNode() {
+    cluster.storageNodes.forEach(node -> node.heartbeatDelayMillis = 20_000);
+    cluster.computeNodes.forEach(node -> node.heartbeatDelayMillis = 20_000);
+    cluster.loop.runFor(100_000);
+    assertEquals(deadNodeIds.stream().distinct().toList(), deadNodeIds, "no node dies twice");
+    KnownBugs.expectFailure(
+        "K41", !deadNodeIds.isEmpty(), "running nodes were declared dead: " + deadNodeIds);
   }
 
   @Test

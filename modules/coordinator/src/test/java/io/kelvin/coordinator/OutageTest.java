@@ -98,6 +98,20 @@ class OutageTest {
   }
 
   @Test
+  void electionsDoNotRenewTheWaitForADeadNode() {
+    cluster.ingestTiles(TILE_COUNT);
+    FakeNode node = cluster.storageNodes.getFirst();
+    node.kill();
+    for (int election = 1; election <= 8; election++) {
+      cluster.loop.runFor(OUTAGE_MILLIS / 6);
+      cluster.electLeader(election % 3);
+      cluster.loop.runFor(1_000);
+      assertEquals(
+          election < 6, cluster.getLeader().membership().isAwaited(cluster.getMember(node)));
+    }
+  }
+
+  @Test
   void repairWaitsForEveryLateNodeOfAPowerCutAcrossAnElection() {
     cluster.ingestTiles(TILE_COUNT);
     List<FakeNode> lateNodes = cluster.storageNodes.subList(0, 3);

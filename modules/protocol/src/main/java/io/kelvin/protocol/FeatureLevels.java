@@ -90,6 +90,12 @@ public final class FeatureLevels {
   /** A query's footprint radii are those of the tiles that can affect it. */
   public static final int QUERY_RADII = 7;
 
+  /** The catalog has the steps of running compactions, which a new leader resumes. */
+  public static final int RESUMABLE_COMPACTIONS = 7;
+
+  /** The records of dead storage nodes have the start of their absence. */
+  public static final int ABSENCE_TIMES = 7;
+
   public static final int LATEST = 7;
 
   /** The levels of this build. */

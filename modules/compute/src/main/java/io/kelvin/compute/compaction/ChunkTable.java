@@ -1,7 +1,10 @@
 package io.kelvin.compute.compaction;
 
 import io.kelvin.core.Bounds;
+import io.kelvin.format.BatchSchemas;
+import io.kelvin.format.TileIndex;
 import java.util.Arrays;
+import java.util.BitSet;
 
 /** What planning needs of each chunk of a batch, in columns. Rows ascend by input and chunk. */
 final class ChunkTable {
@@ -10,7 +13,7 @@ final class ChunkTable {
 
   static final int TIME_AXIS = 2;
 
-  private static final int INT_FIELD_COUNT = 4;
+  private static final int INT_FIELD_COUNT = 5;
 
   /** The columns, and the planner's two arrays. */
   static final long BYTES_PER_ROW =
@@ -20,6 +23,8 @@ final class ChunkTable {
   private final int[] chunks;
   private final int[] lengths;
   private final int[] weights;
+  private final int[] schemaNumbers;
+  private final BatchSchemas schemas = new BatchSchemas();
   private final float[][] lowerBounds = new float[AXIS_COUNT][];
   private final float[][] upperBounds = new float[AXIS_COUNT][];
 
@@ -33,6 +38,7 @@ final class ChunkTable {
     chunks = new int[capacity];
     lengths = new int[capacity];
     weights = new int[capacity];
+    schemaNumbers = new int[capacity];
     Arrays.setAll(lowerBounds, _ -> new float[capacity]);
     Arrays.setAll(upperBounds, _ -> new float[capacity]);
   }
@@ -58,6 +64,23 @@ final class ChunkTable {
     lowerBounds[TIME_AXIS][rowCount] = (float) (bounds.minTimeMillis() - originMillis);
     upperBounds[TIME_AXIS][rowCount] = (float) (bounds.maxTimeMillis() - originMillis);
     rowCount++;
+  }
+
+  /** Returns the number of the schema of {@code view}, for {@link #setLastSchema}. */
+  int addSchema(TileIndex view) {
+    return schemas.addView(view);
+  }
+
+  /** Sets the schema of the last row, which is 0 otherwise. */
+  void setLastSchema(int schemaNumber) {
+    schemaNumbers[rowCount - 1] = schemaNumber;
+  }
+
+  /** Returns whether the schemas of {@code rows}, from start to end, fit in one segment. */
+  boolean canShareSegment(int[] rows, int start, int end) {
+    BitSet numbers = new BitSet();
+    Arrays.stream(rows, start, end).forEach(row -> numbers.set(schemaNumbers[row]));
+    return schemas.canShareSegment(numbers, end - start);
   }
 
   int getRowCount() {

@@ -31,6 +31,8 @@ public final class CompactionService {
     final TaskState state = new TaskState();
     final CompletableFuture<CompactionTaskResult> result = new CompletableFuture<>();
     EventLoop.Timer leaseTimer = () -> {};
+    long polledStepCount = -1;
+    long progressMillis;
   }
 
   private final BlobContext blobs;
@@ -114,13 +116,24 @@ public final class CompactionService {
     }
     renewLease(id.getTaskId(), task);
     CompletableFuture<CompactionTaskStatus> response =
-        task.result.thenApply(result -> task.state.createStatus().setResult(result).build());
+        task.result.thenApply(result -> createStatus(task).setResult(result).build());
     blobs
         .loop()
         .schedule(
             CompactionMethods.POLL_HOLD_MILLIS,
-            () -> response.complete(task.state.createStatus().build()));
+            () -> response.complete(createStatus(task).build()));
     return response;
+  }
+
+  /** The node measures a stall, since that can outlast any leader. */
+  private CompactionTaskStatus.Builder createStatus(Task task) {
+    CompactionTaskStatus.Builder status = task.state.createStatus();
+    long nowMillis = blobs.loop().getMillis();
+    if (status.getStepCount() != task.polledStepCount) {
+      task.polledStepCount = status.getStepCount();
+      task.progressMillis = nowMillis;
+    }
+    return status.setStallMillis(nowMillis - task.progressMillis);
   }
 
   private CompletableFuture<Empty> endTask(CompactionTaskId id) {

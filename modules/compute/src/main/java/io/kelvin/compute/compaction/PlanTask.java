@@ -2,12 +2,14 @@ package io.kelvin.compute.compaction;
 
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
+import io.kelvin.format.BatchSchemas;
 import io.kelvin.format.SegmentLimits;
 import io.kelvin.format.TileIndex;
 import io.kelvin.protocol.proto.CompactionInput;
 import io.kelvin.protocol.proto.CompactionTaskResult;
 import io.kelvin.protocol.proto.PlanSegmentsTask;
 import io.kelvin.protocol.proto.SegmentShape;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -19,6 +21,9 @@ final class PlanTask {
 
   /** A range of the plan in the builder, and in the encoded response. */
   private static final long PLAN_BYTES_PER_CHUNK = 32;
+
+  /** An index has at least this for the descriptors of the coordinates and one variable. */
+  private static final int MIN_INDEX_BYTES_PER_SCHEMA = 336;
 
   private final TaskContext context;
   private final List<CompactionInput> inputs;
@@ -39,11 +44,21 @@ final class PlanTask {
   static CompletableFuture<CompactionTaskResult> planBatch(
       TaskContext context, List<CompactionInput> inputs, PlanSegmentsTask task) {
     int chunkCount = inputs.stream().mapToInt(CompactionInput::getChunkCount).sum();
+    long schemaCount = inputs.stream().mapToLong(PlanTask::getMaxSchemaCount).sum();
     long readBytes = InputReader.estimateIndexReadBytes(inputs);
     int parallelism = context.getParallelism(readBytes, InputReader.MAX_PARALLEL_INDEX_COUNT);
     return context.runWithMemory(
-        parallelism * readBytes + chunkCount * (ChunkTable.BYTES_PER_ROW + PLAN_BYTES_PER_CHUNK),
+        parallelism * readBytes
+            + schemaCount * BatchSchemas.BYTES_PER_SCHEMA
+            + chunkCount * (ChunkTable.BYTES_PER_ROW + PLAN_BYTES_PER_CHUNK),
         () -> new PlanTask(context, inputs, task.getShape(), chunkCount).run(parallelism));
+  }
+
+  /** Only a segment, which has no version, can have several schemas. */
+  private static long getMaxSchemaCount(CompactionInput input) {
+    return input.getVersion() != 0
+        ? 1
+        : Math.min(input.getChunkCount(), input.getIndexLength() / MIN_INDEX_BYTES_PER_SCHEMA);
   }
 
   private CompletableFuture<CompactionTaskResult> run(int parallelism) {
@@ -74,6 +89,7 @@ final class PlanTask {
     double heapShare =
         SegmentLimits.estimateChunkHeapBytes(index.getColumnCount()) / MAX_SEGMENT_HEAP_BYTES;
     int minWeight = (int) (heapShare * (double) shape.getSegmentBytes());
+    IdentityHashMap<TileIndex, Integer> schemasByView = new IdentityHashMap<>();
     for (int chunk = 0; chunk < index.getChunkCount(); chunk++) {
       if (!index.isSegment() || !excludedVersions.contains(index.getMemberVersion(chunk))) {
         int length = 0;
@@ -82,6 +98,8 @@ final class PlanTask {
         }
         chunks.addChunk(
             inputIndex, chunk, length, Math.max(length, minWeight), index.getBounds(chunk));
+        chunks.setLastSchema(
+            schemasByView.computeIfAbsent(index.findView(chunk), chunks::addSchema));
       }
     }
   }

@@ -46,7 +46,10 @@ final class SegmentPlanner {
     return planner.plan.build();
   }
 
-  /** Adds up to {@code segmentCount} segments to {@code openGroup}, or else to new groups. */
+  /**
+   * Adds up to {@code segmentCount} segments to {@code openGroup}, or else to new groups; more if
+   * their files differ in packing or variables.
+   */
   private void splitRange(
       int start, int end, long segmentCount, SegmentGroup.@Nullable Builder openGroup) {
     boolean isLeaf = segmentCount <= 1 || end - start == 1;
@@ -54,7 +57,11 @@ final class SegmentPlanner {
     if (openGroup == null && (isLeaf || weight <= shape.getTaskBytes())) {
       splitRange(start, end, segmentCount, plan.addGroupsBuilder());
     } else if (openGroup != null && isLeaf) {
-      openGroup.addSegments(createSegment(start, end));
+      if (chunks.canShareSegment(rows, start, end)) {
+        openGroup.addSegments(createSegment(start, end));
+      } else {
+        splitRange(start, end, 2, openGroup);
+      }
     } else {
       long firstCount = segmentCount / 2;
       int cut = cutAlongBestAxis(start, end, (double) weight * firstCount / segmentCount);

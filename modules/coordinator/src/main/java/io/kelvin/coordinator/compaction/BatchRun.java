@@ -1,5 +1,6 @@
 package io.kelvin.coordinator.compaction;
 
+import io.kelvin.catalog.Catalog;
 import io.kelvin.coordinator.membership.Permission;
 import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.core.ErrorCode;
@@ -7,8 +8,10 @@ import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.FeatureLevels;
 import io.kelvin.protocol.proto.BuildSegmentsTask;
 import io.kelvin.protocol.proto.Command;
+import io.kelvin.protocol.proto.CompactionAttempt;
 import io.kelvin.protocol.proto.CompactionInput;
 import io.kelvin.protocol.proto.CompactionPlan;
+import io.kelvin.protocol.proto.CompactionStep;
 import io.kelvin.protocol.proto.NodeInfo;
 import io.kelvin.protocol.proto.PlanSegmentsTask;
 import io.kelvin.protocol.proto.SegmentGroup;
@@ -22,14 +25,16 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One compaction: it plans a batch, builds its segments and submits the swap. Only that command
- * changes the catalog, so a failure before it leaves nothing but files that no record names.
+ * changes the catalog's files. Until then, a {@link BatchRecord} lets a later leader resume it.
  */
 final class BatchRun {
   /** The groups with a copy on a node that has failed since are built again, this often. */
@@ -46,15 +51,32 @@ final class BatchRun {
   private static final class Group {
     final SegmentGroup plan;
     final int firstSegmentNumber;
+    final int stepNumber;
 
-    /** The targets of the latest attempt, and the blob ids that each has been given. */
-    final Map<NodeInfo, List<Long>> blobIdsByTarget = new LinkedHashMap<>();
+    /** The node ids of the latest attempt's targets, and the blob ids that each has been given. */
+    final Map<String, List<Long>> blobIdsByTarget = new LinkedHashMap<>();
 
-    List<SwapFiles.Output> outputs = List.of();
+    List<SwapFiles.Output> outputs;
 
-    Group(SegmentGroup plan, int firstSegmentNumber) {
+    /** Empty unless an earlier leader has left an attempt that this one has yet to poll. */
+    CompactionAttempt earlierAttempt;
+
+    Group(SegmentGroup plan, int firstSegmentNumber, int stepNumber, CompactionStep earlierStep) {
       this.firstSegmentNumber = firstSegmentNumber;
       this.plan = plan;
+      this.stepNumber = stepNumber;
+      outputs = earlierStep.getResult().getSegmentsList();
+      earlierAttempt = earlierStep.getAttempt();
+      earlierStep
+          .getTargetsList()
+          .forEach(target -> blobIdsByTarget.put(target.getNodeId(), target.getBlobIdsList()));
+    }
+
+    CompactionStep.Builder createStep() {
+      CompactionStep.Builder step = CompactionStep.newBuilder();
+      blobIdsByTarget.forEach(
+          (nodeId, blobIds) -> step.addTargetsBuilder().setNodeId(nodeId).addAllBlobIds(blobIds));
+      return step;
     }
   }
 
@@ -69,7 +91,8 @@ final class BatchRun {
   private final TaskRunner tasks;
   private final List<CompactionInput> inputs = new ArrayList<>();
   private final List<Group> groups = new ArrayList<>();
-  private long compactionId;
+  private @Nullable BatchRecord batchRecord;
+  private long readingCount;
   private int segmentCount;
   private boolean isSwapSubmitted;
 
@@ -89,21 +112,96 @@ final class BatchRun {
     if (inputs.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
+    return runSteps(
+        context
+            .placement()
+            .acquireCompactionId()
+            .thenAccept(id -> batchRecord = new BatchRecord(term, id))
+            .thenCompose(_ -> recordInputs()));
+  }
+
+  /** Returns the batch of an earlier leader, without those of its files that have been purged. */
+  static BatchRun restoreBatch(CompactionContext context, BatchRecord batchRecord) {
+    CompactionStep step = batchRecord.getEarlierStep(BatchRecord.INPUTS_STEP);
+    Catalog catalog = context.term().getCatalog();
+    List<InputFile> files = new ArrayList<>();
+    BatchRun batch = new BatchRun(context, step.getDataset(), files, Set.of());
+    batch.batchRecord = batchRecord;
+    for (CompactionInput input : step.getInputsList()) {
+      CompactionInput.Builder restored = input.toBuilder();
+      catalog
+          .findTile(input.getBlobId())
+          .ifPresent(
+              file -> {
+                files.add(InputFile.findFile(catalog, file.getBlobId()));
+                batch.readingCount += file.getReadingCount();
+                if (!file.getIsSegment()) {
+                  restored.setTileId(file.getTileId()).setContentHash(file.getContentHash());
+                }
+              });
+      batch.inputs.add(restored.build());
+    }
+    return batch;
+  }
+
+  /** Like {@link #run}, for a batch of {@link #restoreBatch} whose compaction id is held. */
+  CompletableFuture<Void> resume() {
+    return runSteps(CompletableFuture.completedFuture(null));
+  }
+
+  private CompletableFuture<Void> runSteps(CompletableFuture<?> start) {
     context.space().addRunningBytes(getInputBytes());
-    return context
-        .placement()
-        .acquireCompactionId()
-        .thenAccept(id -> compactionId = id)
-        .thenCompose(_ -> tasks.runTask(this::createPlanRequest))
-        .thenAccept(result -> acceptPlan(result.getPlan()))
-        .thenCompose(_ -> buildAndSwap(1))
+    return start
+        .thenCompose(_ -> planBatch())
+        .thenCompose(
+            _ -> buildGroups(groups.stream().filter(group -> group.outputs.isEmpty()).toList()))
+        .thenCompose(_ -> awaitAndSwap(2))
         .whenComplete(
             (_, failure) -> {
-              if (failure != null) {
-                abandonBatch(KelvinException.from(failure));
+              if (batchRecord != null) {
+                if (failure != null) {
+                  abandonBatch(KelvinException.from(failure));
+                }
+                context.placement().releaseCompactionId(batchRecord.getCompactionId());
               }
-              context.placement().releaseCompactionId(compactionId);
               context.space().addRunningBytes(-getInputBytes());
+            });
+  }
+
+  String getDataset() {
+    return dataset;
+  }
+
+  private BatchRecord getRecord() {
+    return Objects.requireNonNull(batchRecord);
+  }
+
+  private CompletableFuture<?> recordInputs() {
+    CompactionStep.Builder step = CompactionStep.newBuilder().setDataset(dataset);
+    inputs.forEach(input -> step.addInputs(input.toBuilder().clearTileId().clearContentHash()));
+    return getRecord().recordStep(BatchRecord.INPUTS_STEP, step);
+  }
+
+  private CompletableFuture<?> planBatch() {
+    CompactionStep earlierStep = getRecord().getEarlierStep(BatchRecord.PLAN_STEP);
+    if (earlierStep.hasResult()) {
+      addGroups(earlierStep.getResult().getPlan());
+      return CompletableFuture.completedFuture(null);
+    }
+    return tasks
+        .runTask(
+            earlierStep.getAttempt(),
+            attempt ->
+                getRecord()
+                    .recordStep(
+                        BatchRecord.PLAN_STEP, CompactionStep.newBuilder().setAttempt(attempt))
+                    .thenApply(_ -> createPlanRequest()))
+        .thenCompose(
+            result -> {
+              checkPlan(result.getPlan());
+              addGroups(result.getPlan());
+              return getRecord()
+                  .recordStep(BatchRecord.PLAN_STEP, CompactionStep.newBuilder().setResult(result));
             });
   }
 
@@ -138,6 +236,7 @@ final class BatchRun {
         .findTile(file.blobId())
         .map(
             record -> {
+              readingCount += record.getReadingCount();
               CompactionInput.Builder input =
                   CompactionInput.newBuilder()
                       .setBlobId(file.blobId())
@@ -173,21 +272,36 @@ final class BatchRun {
     return located.build();
   }
 
-  private CompletableFuture<StartCompactionTaskRequest.Builder> createPlanRequest() {
+  private StartCompactionTaskRequest.Builder createPlanRequest() {
     SegmentShape.Builder shape = context.getOptions().shape().toBuilder();
     shape.setTaskBytes(Math.min(shape.getTaskBytes(), getInputBytes() / MIN_TASK_COUNT));
-    return CompletableFuture.completedFuture(
-        StartCompactionTaskRequest.newBuilder()
-            .addAllInputs(inputs.stream().map(this::locateInput).toList())
-            .setPlan(PlanSegmentsTask.newBuilder().setShape(shape)));
+    return StartCompactionTaskRequest.newBuilder()
+        .addAllInputs(inputs.stream().map(this::locateInput).toList())
+        .setPlan(PlanSegmentsTask.newBuilder().setShape(shape));
   }
 
-  private void acceptPlan(CompactionPlan plan) {
+  private void checkPlan(CompactionPlan plan) {
     PlanChecker.checkPlan(plan, inputs);
+    new SwapSize(
+            inputs,
+            readingCount,
+            term.getCatalog().getVersion(),
+            context.placement().estimateCopyBytes())
+        .checkPlan(plan);
+  }
+
+  private void addGroups(CompactionPlan plan) {
     for (SegmentGroup group : plan.getGroupsList()) {
-      groups.add(new Group(group, segmentCount));
+      int stepNumber = BatchRecord.FIRST_GROUP_STEP + groups.size();
+      groups.add(
+          new Group(group, segmentCount, stepNumber, getRecord().getEarlierStep(stepNumber)));
       segmentCount += group.getSegmentsCount();
     }
+  }
+
+  /** A copy on a node that a new leader has yet to hear from is no reason to build it again. */
+  private CompletableFuture<Void> awaitAndSwap(int round) {
+    return context.placement().awaitNodeStates().thenCompose(_ -> buildAndSwap(round));
   }
 
   /** The check of the copies and the submission of the swap are one step of the event loop. */
@@ -202,13 +316,18 @@ final class BatchRun {
           "storage nodes with new segments have failed in each of %d rounds"
               .formatted(MAX_ROUND_COUNT));
     }
+    return buildGroups(unbuilt).thenCompose(_ -> awaitAndSwap(round + 1));
+  }
+
+  /** Fails as soon as one group does. */
+  private CompletableFuture<Void> buildGroups(List<Group> unbuilt) {
     CompletableFuture<Void> completion = new CompletableFuture<>();
     CompletableFuture.allOf(
             unbuilt.stream()
                 .map(group -> buildGroup(group).exceptionally(completion::completeExceptionally))
                 .toArray(CompletableFuture<?>[]::new))
         .thenRun(() -> completion.complete(null));
-    return completion.thenCompose(_ -> buildAndSwap(round + 1));
+    return completion;
   }
 
   private boolean isBuilt(Group group) {
@@ -218,24 +337,47 @@ final class BatchRun {
   }
 
   private CompletableFuture<Boolean> buildGroup(Group group) {
+    CompactionAttempt earlierAttempt = group.earlierAttempt;
+    group.earlierAttempt = CompactionAttempt.getDefaultInstance();
     return tasks
-        .runTask(() -> createBuildRequest(group))
-        .thenApply(
+        .runTask(earlierAttempt, attempt -> prepareAttempt(group, attempt))
+        .thenCompose(
             result -> {
               group.outputs = result.getSegmentsList();
-              return true;
-            });
+              return getRecord().recordStep(group.stepNumber, group.createStep().setResult(result));
+            })
+        .thenApply(_ -> true);
+  }
+
+  /** Deletes the files of the group's previous attempt, and records and describes the next one. */
+  private CompletableFuture<StartCompactionTaskRequest.Builder> prepareAttempt(
+      Group group, CompactionAttempt attempt) {
+    return context
+        .placement()
+        .awaitNodeStates()
+        .thenCompose(
+            _ ->
+                group.blobIdsByTarget.isEmpty()
+                    ? CompletableFuture.completedFuture(null)
+                    : getRecord()
+                        .recordStep(group.stepNumber, CompactionStep.newBuilder())
+                        .thenRun(() -> deleteOutputs(group)))
+        .thenCompose(_ -> createBuildRequest(group))
+        .thenCompose(
+            request ->
+                getRecord()
+                    .recordStep(group.stepNumber, group.createStep().setAttempt(attempt))
+                    .thenApply(_ -> request));
   }
 
   /** Each attempt has new blob ids, so that no message of an earlier one can affect its files. */
   private CompletableFuture<StartCompactionTaskRequest.Builder> createBuildRequest(Group group) {
-    deleteOutputs(group);
     BuildSegmentsTask.Builder task =
         BuildSegmentsTask.newBuilder()
             .setDataset(dataset)
             .setTranscodes(term.getCatalog().getFeatureLevel() >= FeatureLevels.TILE_FORMAT_4)
             .setUsesRewriteReserve(InputFile.canUseReserve(files))
-            .setCompactionId(compactionId)
+            .setCompactionId(getRecord().getCompactionId())
             .addAllConsumedBlobIds(listInputBlobIds())
             .setSegmentCount(segmentCount);
     CompletableFuture<Void> placement = CompletableFuture.completedFuture(null);
@@ -265,7 +407,7 @@ final class BatchRun {
                 plan.getInputBytes(),
                 InputFile.canUseReserve(files),
                 tasks.getFailedTargetAddresses())) {
-      group.blobIdsByTarget.computeIfAbsent(target, _ -> new ArrayList<>()).add(blobId);
+      group.blobIdsByTarget.computeIfAbsent(target.getNodeId(), _ -> new ArrayList<>()).add(blobId);
       output.addTargetAddresses(target.getAddress());
     }
     return output;
@@ -297,7 +439,7 @@ final class BatchRun {
     SwapFiles.Builder swap =
         SwapFiles.newBuilder()
             .setDataset(dataset)
-            .setCompactionId(compactionId)
+            .setCompactionId(getRecord().getCompactionId())
             .addAllInputBlobIds(listInputBlobIds())
             .setMinCopyCount(term.getOptions().replicaCount());
     groups.forEach(group -> swap.addAllOutputs(group.outputs));
@@ -313,9 +455,17 @@ final class BatchRun {
    */
   private void abandonBatch(KelvinException error) {
     tasks.cancelTasks();
-    if (!isSwapSubmitted || REJECTION_CODES.contains(error.getCode())) {
-      groups.forEach(this::deleteOutputs);
-    }
+    boolean canDelete = !isSwapSubmitted || REJECTION_CODES.contains(error.getCode());
+    term.logFailure(
+        getRecord()
+            .forgetBatch()
+            .thenRun(
+                () -> {
+                  if (canDelete) {
+                    groups.forEach(this::deleteOutputs);
+                  }
+                }),
+        "abandoning a compaction of dataset " + dataset);
   }
 
   private void deleteOutputs(Group group) {

@@ -10,13 +10,15 @@ import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.FeatureLevels;
 import io.kelvin.protocol.proto.FileLayout;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
-/** The compactions of one term. A new leader starts afresh, from the catalog's files. */
+/** The compactions of one term. A new leader first resumes the batches that the catalog records. */
 public final class Compaction {
   private static final long TICK_MILLIS = 100;
   private static final long REBUILD_INTERVAL_MILLIS = 1_000;
@@ -27,6 +29,11 @@ public final class Compaction {
   private final LeaderTerm term;
   private final CompactionContext context;
   private final Map<String, DatasetCompactor> compactorsByDataset = new TreeMap<>();
+
+  /** No pass starts before all of these run, since it could choose their files again. */
+  private final Deque<BatchRecord> earlierBatches = new ArrayDeque<>();
+
+  private boolean isResuming;
 
   public Compaction(
       LeaderTerm term,
@@ -44,6 +51,8 @@ public final class Compaction {
             new TaskSlots(term, membership, admission),
             new SpaceBudget(term, replication.getSegmentPlacement()),
             new VersionClock(term));
+    earlierBatches.addAll(BatchRecord.listRecords(term));
+    earlierBatches.forEach(batch -> context.placement().holdCompactionId(batch.getCompactionId()));
     replication.setUndoListener(
         (dataset, swapVersion) ->
             term.logFailure(
@@ -148,9 +157,42 @@ public final class Compaction {
     }
   }
 
+  private void startResuming() {
+    if (!isResuming) {
+      isResuming = true;
+      term.logFailure(
+          context
+              .rollbackCheck()
+              .awaitClearance(ErrorCode.UNAVAILABLE)
+              .thenRun(this::resumeNextBatch),
+          "resuming compactions");
+    }
+  }
+
+  /** Resumes one batch in each step of the event loop, even after one that fails. */
+  private void resumeNextBatch() {
+    BatchRecord batchRecord = earlierBatches.removeFirst();
+    if (!earlierBatches.isEmpty()) {
+      term.logFailure(term.yieldLoop().thenRun(this::resumeNextBatch), "resuming a compaction");
+    }
+    BatchRun batch;
+    try {
+      batch = BatchRun.restoreBatch(context, batchRecord);
+    } catch (RuntimeException e) {
+      // The collection watermark then passes the record, which removes it.
+      context.placement().releaseCompactionId(batchRecord.getCompactionId());
+      throw e;
+    }
+    getCompactor(batch.getDataset()).resumeBatch(batch);
+  }
+
   private void advanceCompactors() {
     context.versions().sampleVersion();
     if (findObstacle().isPresent()) {
+      return;
+    }
+    if (!earlierBatches.isEmpty()) {
+      startResuming();
       return;
     }
     if (context.getOptions().isBackground()) {

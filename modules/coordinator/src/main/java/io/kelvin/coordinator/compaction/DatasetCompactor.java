@@ -270,33 +270,42 @@ final class DatasetCompactor {
     }
   }
 
+  /** Continues an earlier leader's batch, and after it the pass that this was a part of. */
+  void resumeBatch(BatchRun batch) {
+    LOG.info("resuming the compaction of {} files of dataset {}", batch.getFiles().size(), dataset);
+    nextScanMillis = Long.MIN_VALUE;
+    watchBatch(batch, batch.resume());
+  }
+
   private void startBatch(BatchRun batch) {
+    watchBatch(batch, batch.run());
+  }
+
+  private void watchBatch(BatchRun batch, CompletableFuture<Void> completion) {
     runningBatches.add(batch);
     long startMillis = term.getMillis();
-    batch
-        .run()
-        .whenCompleteAsync(
-            (_, failure) -> {
-              runningBatches.remove(batch);
-              if (term.hasEnded()) {
-                return;
-              }
-              if (failure == null) {
-                LOG.info(
-                    "compacted {} files of dataset {} with {} bytes in {} ms",
-                    batch.getFiles().size(),
-                    dataset,
-                    batch.getInputBytes(),
-                    term.getMillis() - startMillis);
-                failureCount = 0;
-                rebuildCount = 0;
-                maxBatchBytes *= 1.125;
-              } else {
-                handleBatchFailure(batch, KelvinException.from(failure));
-              }
-              advance();
-            },
-            term.getLoop());
+    completion.whenCompleteAsync(
+        (_, failure) -> {
+          runningBatches.remove(batch);
+          if (term.hasEnded()) {
+            return;
+          }
+          if (failure == null) {
+            LOG.info(
+                "compacted {} files of dataset {} with {} bytes in {} ms",
+                batch.getFiles().size(),
+                dataset,
+                batch.getInputBytes(),
+                term.getMillis() - startMillis);
+            failureCount = 0;
+            rebuildCount = 0;
+            maxBatchBytes *= 1.125;
+          } else {
+            handleBatchFailure(batch, KelvinException.from(failure));
+          }
+          advance();
+        },
+        term.getLoop());
   }
 
   private void handleBatchFailure(BatchRun batch, KelvinException error) {
@@ -306,7 +315,7 @@ final class DatasetCompactor {
       return;
     }
     ErrorCode code = error.getCode();
-    if (code == ErrorCode.TOO_LARGE && !batch.isRebuild()) {
+    if (code == ErrorCode.TOO_LARGE && !batch.isRebuild() && !batch.getFiles().isEmpty()) {
       bisectBatch(batch.getFiles(), error);
       return;
     }

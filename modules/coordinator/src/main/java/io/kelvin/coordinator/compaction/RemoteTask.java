@@ -14,7 +14,8 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One attempt of a task on one compute node. Its polls end with the term, and so does its lease.
+ * One attempt of a task on one compute node. Its polls end with the term; it runs on for its lease,
+ * within which the next leader can resume them.
  */
 final class RemoteTask {
   private static final long CALL_TIMEOUT_MILLIS = 10_000;
@@ -33,11 +34,11 @@ final class RemoteTask {
   private CompactionTaskStatus status = CompactionTaskStatus.getDefaultInstance();
   private long progressMillis;
 
-  RemoteTask(LeaderTerm term, NodeInfo node, BooleanSupplier hasStalledDisk) {
+  RemoteTask(LeaderTerm term, NodeInfo node, long taskId, BooleanSupplier hasStalledDisk) {
     this.term = term;
     this.hasStalledDisk = hasStalledDisk;
     this.node = node;
-    id = CompactionTaskId.newBuilder().setTaskId(term.getRandom().nextLong()).build();
+    id = CompactionTaskId.newBuilder().setTaskId(taskId).build();
   }
 
   /** Returns the result, which can describe a failure; fails if the node does not deliver one. */
@@ -45,11 +46,20 @@ final class RemoteTask {
     if (result.isDone()) {
       return result;
     }
-    progressMillis = term.getMillis();
     request.setTaskId(id.getTaskId()).setIncarnation(node.getIncarnation());
-    term.call(node.getAddress(), CompactionMethods.START_TASK, request.build(), CALL_TIMEOUT_MILLIS)
-        .thenRun(this::pollStatus)
-        .exceptionally(this::failResult);
+    return pollAfter(
+        term.call(
+            node.getAddress(), CompactionMethods.START_TASK, request.build(), CALL_TIMEOUT_MILLIS));
+  }
+
+  /** Like {@link #run}, for an attempt that an earlier leader has started. */
+  CompletableFuture<CompactionTaskResult> resumePolling() {
+    return pollAfter(CompletableFuture.completedFuture(null));
+  }
+
+  private CompletableFuture<CompactionTaskResult> pollAfter(CompletableFuture<?> start) {
+    progressMillis = term.getMillis();
+    start.thenRun(this::pollStatus).exceptionally(this::failResult);
     return result.whenComplete(
         (_, _) ->
             term.call(node.getAddress(), CompactionMethods.END_TASK, id, CALL_TIMEOUT_MILLIS));
@@ -77,7 +87,7 @@ final class RemoteTask {
       progressMillis = term.getMillis();
     }
     status = latest;
-    long stallMillis = term.getMillis() - progressMillis;
+    long stallMillis = Math.max(latest.getStallMillis(), term.getMillis() - progressMillis);
     if (latest.hasResult()) {
       result.complete(latest.getResult());
     } else if (stallMillis > MAX_STALL_MILLIS

@@ -4,6 +4,8 @@ import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.core.Backoff;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
+import io.kelvin.protocol.proto.BlobCopy;
+import io.kelvin.protocol.proto.CompactionAttempt;
 import io.kelvin.protocol.proto.CompactionTaskResult;
 import io.kelvin.protocol.proto.NodeInfo;
 import io.kelvin.protocol.proto.StartCompactionTaskRequest;
@@ -12,9 +14,10 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,7 +32,7 @@ final class TaskRunner {
 
   /** Creates the request of one attempt, once that has a node. */
   interface RequestFactory
-      extends Supplier<CompletableFuture<StartCompactionTaskRequest.Builder>> {}
+      extends Function<CompactionAttempt, CompletableFuture<StartCompactionTaskRequest.Builder>> {}
 
   private final LeaderTerm term;
   private final TaskSlots slots;
@@ -44,9 +47,19 @@ final class TaskRunner {
     this.slots = slots;
   }
 
-  /** Returns the result of the first attempt that succeeds, or the error of the last one. */
-  CompletableFuture<CompactionTaskResult> runTask(RequestFactory createRequest) {
-    return new Task(createRequest).runAttempts();
+  /**
+   * Returns the result of the first attempt that succeeds, or the error of the last one.
+   *
+   * @param earlierAttempt one that an earlier leader may have started, or an empty message
+   */
+  CompletableFuture<CompactionTaskResult> runTask(
+      CompactionAttempt earlierAttempt, RequestFactory createRequest) {
+    Task task = new Task(createRequest);
+    Optional<NodeInfo> node =
+        isCancelled ? Optional.empty() : slots.occupySlot(earlierAttempt.getNode());
+    return node.isPresent()
+        ? task.resumeAttempt(node.get(), earlierAttempt.getTaskId())
+        : task.runAttempts();
   }
 
   /** Fails every task. No request is created afterwards. */
@@ -99,6 +112,14 @@ final class TaskRunner {
           .thenCompose(result -> result);
     }
 
+    /** This attempt is not counted, since it may never have started, or have lost its lease. */
+    CompletableFuture<CompactionTaskResult> resumeAttempt(NodeInfo node, long taskId) {
+      lastMemoryBytes = node.getMemoryBudgetBytes();
+      return runRemoteTask(node, taskId, task -> watchNode(node, task.resumePolling()))
+          .handle((result, failure) -> failure == null ? acceptResult(result) : runAttempts())
+          .thenCompose(result -> result);
+    }
+
     private CompletableFuture<CompactionTaskResult> acceptResult(CompactionTaskResult result) {
       if (result.getErrorCode().isEmpty()) {
         return CompletableFuture.completedFuture(result);
@@ -130,13 +151,14 @@ final class TaskRunner {
       CompletableFuture<Void> delay = new CompletableFuture<>();
       term.getLoop()
           .schedule(
-              BACKOFF.getDelayMillis(attemptCount, term.getRandom()), () -> delay.complete(null));
+              BACKOFF.getDelayMillis(Math.max(1, attemptCount), term.getRandom()),
+              () -> delay.complete(null));
       return delay.thenCompose(_ -> runAttempts());
     }
   }
 
   private CompletableFuture<NodeInfo> acquireSlot(long minMemoryBytes) {
-    if (isCancelled) {
+    if (isCancelled || term.hasEnded()) {
       return CompletableFuture.failedFuture(createCancellation());
     }
     CompletableFuture<NodeInfo> slot = slots.acquireSlot(minMemoryBytes);
@@ -151,18 +173,43 @@ final class TaskRunner {
       slots.releaseSlot(node);
       throw createCancellation();
     }
-    RemoteTask task = new RemoteTask(term, node, () -> slots.hasStalledDisk(node));
+    CompactionAttempt attempt =
+        CompactionAttempt.newBuilder()
+            .setTaskId(term.getRandom().nextLong())
+            .setNode(
+                BlobCopy.newBuilder()
+                    .setNodeId(node.getNodeId())
+                    .setIncarnation(node.getIncarnation()))
+            .build();
+    return runRemoteTask(
+        node,
+        attempt.getTaskId(),
+        task ->
+            Failures.capture(() -> createRequest.apply(attempt))
+                .thenCompose(request -> watchNode(node, task.run(request))));
+  }
+
+  /** Makes later tasks avoid the node if it causes a failure; an ended lease is not its fault. */
+  private CompletableFuture<CompactionTaskResult> watchNode(
+      NodeInfo node, CompletableFuture<CompactionTaskResult> outcome) {
+    return outcome.whenComplete(
+        (result, failure) -> {
+          if (!isCancelled
+              && (failure == null
+                  ? isNodeAtFault(result)
+                  : KelvinException.from(failure).getCode() != ErrorCode.NOT_FOUND)) {
+            slots.avoidNode(node);
+          }
+        });
+  }
+
+  private CompletableFuture<CompactionTaskResult> runRemoteTask(
+      NodeInfo node,
+      long taskId,
+      Function<RemoteTask, CompletableFuture<CompactionTaskResult>> run) {
+    RemoteTask task = new RemoteTask(term, node, taskId, () -> slots.hasStalledDisk(node));
     runningTasks.add(task);
-    return Failures.capture(createRequest)
-        .thenCompose(
-            request ->
-                task.run(request)
-                    .whenComplete(
-                        (result, failure) -> {
-                          if (!isCancelled && (failure != null || isNodeAtFault(result))) {
-                            slots.avoidNode(node);
-                          }
-                        }))
+    return run.apply(task)
         .whenComplete(
             (_, _) -> {
               runningTasks.remove(task);

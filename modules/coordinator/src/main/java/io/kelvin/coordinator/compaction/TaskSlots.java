@@ -6,6 +6,7 @@ import io.kelvin.coordinator.membership.Node;
 import io.kelvin.coordinator.membership.Permission;
 import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.protocol.CompactionMethods;
+import io.kelvin.protocol.proto.BlobCopy;
 import io.kelvin.protocol.proto.NodeInfo;
 import io.kelvin.protocol.proto.PlanUsage;
 import java.util.ArrayDeque;
@@ -59,6 +60,19 @@ final class TaskSlots {
     waiters.add(waiter);
     assignSlots();
     return waiter.node();
+  }
+
+  /**
+   * Counts the task that an earlier leader has started on {@code process}, and returns the node to
+   * release. Returns nothing if that process is dead.
+   */
+  Optional<NodeInfo> occupySlot(BlobCopy process) {
+    Node node = membership.findNode(process.getNodeId());
+    if (node == null || !node.toCopy().equals(process) || !node.permits(Permission.READ)) {
+      return Optional.empty();
+    }
+    taskCountsByNodeId.merge(node.getId(), 1, Integer::sum);
+    return Optional.of(node.getInfo());
   }
 
   /** Returns the largest node.memory of the nodes that take tasks, or 0 without any. */

@@ -269,7 +269,7 @@ final class ConnectivityMonitor {
             .filter(this::isBehindMtuBlackHole)
             .map(Node::getAddress)
             .toList();
-    requestPings(follower, nodes)
+    requestPings(term, follower, nodes)
         .thenCompose(
             other ->
                 pingNodes(
@@ -281,13 +281,14 @@ final class ConnectivityMonitor {
                         own ->
                             own.equals(other)
                                 ? CompletableFuture.completedFuture(null)
-                                : requestPings(follower, other)
+                                : requestPings(term, follower, other)
                                     .thenAccept(
                                         confirmed ->
                                             compareReach(samples, own, follower, confirmed))));
   }
 
-  private CompletableFuture<NodeAddresses> requestPings(RaftMember follower, NodeAddresses nodes) {
+  static CompletableFuture<NodeAddresses> requestPings(
+      LeaderTerm term, RaftMember follower, NodeAddresses nodes) {
     return term.call(
         follower.address(),
         PING_NODES,
@@ -295,7 +296,7 @@ final class ConnectivityMonitor {
         2 * PING_TIMEOUT_MILLIS);
   }
 
-  private static NodeAddresses addCallbackAddress(NodeAddresses nodes, RaftMember coordinator) {
+  static NodeAddresses addCallbackAddress(NodeAddresses nodes, RaftMember coordinator) {
     return nodes.toBuilder().setCallbackAddress(coordinator.address()).build();
   }
 
@@ -382,7 +383,7 @@ final class ConnectivityMonitor {
    * @param includesUnknown whether to add those whose ping timed out while this process was paused
    * @param isEchoPadded selects the bulk addresses that must pass packets of full size
    */
-  private static CompletableFuture<NodeAddresses> pingNodes(
+  static CompletableFuture<NodeAddresses> pingNodes(
       LeaderTerm.Environment environment,
       NodeAddresses nodes,
       boolean includesUnknown,

@@ -133,6 +133,7 @@ public final class Coordinator implements ReplicatedLog.Listener {
         LeaderServices.start(
             new LeaderTerm(environment, term, runningClock.getOffsetMillis()), backupOptions);
     ConnectivityMonitor.startMonitor(environment, services);
+    DeadNodeMonitor.startMonitor(environment, services);
     FileReleaser.start(services);
     RetentionMonitor.startMonitor(environment, services.term());
     FeatureLevelMonitor.startMonitor(environment, services.term());

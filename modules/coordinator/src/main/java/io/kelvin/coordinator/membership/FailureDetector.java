@@ -70,6 +70,7 @@ public final class FailureDetector {
 
   private final EventLoop loop;
   private final Map<String, Arrivals> arrivalsByNode = new TreeMap<>();
+  private final Map<String, Long> lastMillisByDeadNode = new TreeMap<>();
   private long lastTickMillis;
   private long observedMillisAtTick;
   private long extensionMillis;
@@ -126,7 +127,12 @@ public final class FailureDetector {
   void recordHeartbeat(String nodeId, long allowanceMillis) {
     Arrivals arrivals = arrivalsByNode.computeIfAbsent(nodeId, _ -> new Arrivals());
     long nowMillis = getObservedMillis();
-    arrivals.previousGapMillis = arrivals.lastGapMillis;
+    // The gap of a false death shows a starvation, which would otherwise cause the next one too.
+    Long lastMillis = lastMillisByDeadNode.remove(nodeId);
+    arrivals.previousGapMillis =
+        lastMillis != null && nowMillis - lastMillis <= MAX_STARVATION_EXTENSION_MILLIS
+            ? nowMillis - lastMillis
+            : arrivals.lastGapMillis;
     arrivals.lastGapMillis = arrivals.lastGapMillis < 0 ? 0 : nowMillis - arrivals.lastMillis;
     arrivals.lastMillis = nowMillis;
     arrivals.allowanceMillis = allowanceMillis;
@@ -141,6 +147,12 @@ public final class FailureDetector {
 
   void forgetNode(String nodeId) {
     arrivalsByNode.remove(nodeId);
+    lastMillisByDeadNode.remove(nodeId);
+  }
+
+  /** Keeps the silence of a dead node from counting as lateness, since its process did end. */
+  void recordRestart(String nodeId) {
+    lastMillisByDeadNode.remove(nodeId);
   }
 
   /** Advances the clock, and returns the nodes whose timeout has passed, once each. */
@@ -153,8 +165,10 @@ public final class FailureDetector {
         Math.min(
             MAX_STARVATION_EXTENSION_MILLIS,
             STARVATION_FACTOR
-                * getMedianLatenessMillis(
-                    this::hasRecentHeartbeat, arrivals -> arrivals.previousGapMillis));
+                * Math.max(
+                    getStarvedLatenessMillis(),
+                    getMedianLatenessMillis(
+                        this::hasRecentHeartbeat, arrivals -> arrivals.previousGapMillis)));
     extensionMillis =
         Math.max(
             (long) (extensionMillis * (1 - EXTENSION_DECAY)),
@@ -168,6 +182,7 @@ public final class FailureDetector {
           if (observedMillisAtTick - arrivals.lastMillis
               > getTimeoutMillis(arrivals.allowanceMillis)) {
             silentNodeIds.add(nodeId);
+            lastMillisByDeadNode.put(nodeId, arrivals.lastMillis);
           }
         });
     silentNodeIds.forEach(arrivalsByNode::remove);
@@ -191,6 +206,33 @@ public final class FailureDetector {
             MAX_ASSUMED_LATENESS_MILLIS);
     maxLatenessMillis =
         Math.clamp((long) (2 * peakMillis), assumedMillis, MAX_OBSERVED_LATENESS_MILLIS);
+  }
+
+  /**
+   * While most nodes are late or silent, and two have sent a late heartbeat recently, returns the
+   * highest lateness of those heartbeats. Their median lags when the starvation starts, since the
+   * longest pauses end last.
+   */
+  private long getStarvedLatenessMillis() {
+    long punctualMillis = getIntervalMillis() + TIMEOUT_MARGIN_MILLIS;
+    int lateCount = 0;
+    int lateSenderCount = 0;
+    long longestGapMillis = 0;
+    for (Arrivals arrivals : arrivalsByNode.values()) {
+      long gapMillis = Math.max(arrivals.lastGapMillis, arrivals.previousGapMillis);
+      if (Math.max(gapMillis, observedMillisAtTick - arrivals.lastMillis) > punctualMillis) {
+        lateCount++;
+      }
+      if (gapMillis > punctualMillis && hasRecentHeartbeat(arrivals)) {
+        lateSenderCount++;
+        longestGapMillis = Math.max(longestGapMillis, gapMillis);
+      }
+    }
+    return lateSenderCount >= 2
+            && lateCount >= MIN_SAMPLE_COUNT
+            && 2 * lateCount > arrivalsByNode.size()
+        ? longestGapMillis - getIntervalMillis()
+        : 0;
   }
 
   /** Returns false if the node's silence exceeds its last two gaps and the ordinary extension. */

@@ -80,6 +80,9 @@ public final class Membership implements Admission.ComputeNodes {
       Node node = addNode(record, isDead ? Node.State.DEAD : Node.State.PRESUMED_LIVE);
       if (!isDead) {
         detector.expectNode(node.getId());
+      } else if (record.getAbsenceStartMillis() != 0) {
+        node.unavailableSinceMillis -=
+            Math.max(0, term.getRunningTimeMillis() - record.getAbsenceStartMillis());
       }
     }
     term.schedulePeriodic(FailureDetector.TICK_MILLIS, this::detectFailures);
@@ -502,6 +505,7 @@ public final class Membership implements Admission.ComputeNodes {
     node.record = record;
     if (!isSameProcess) {
       node.allowance = new LatenessAllowance();
+      detector.recordRestart(node.getId());
     }
     // has_been_live says nothing of a node that this catalog has not registered before.
     recordHeartbeat(
@@ -578,6 +582,11 @@ public final class Membership implements Admission.ComputeNodes {
       if (!registeringNodeIds.contains(nodeId)) {
         DropNode.Builder command =
             DropNode.newBuilder().setNodeId(nodeId).setIncarnation(node.getIncarnation());
+        if (node.isStorage()
+            && term.getCatalog().getFeatureLevel() >= FeatureLevels.ABSENCE_TIMES) {
+          long absenceMillis = term.getMillis() - node.unavailableSinceMillis;
+          command.setAbsenceStartMillis(Math.max(1, term.getRunningTimeMillis() - absenceMillis));
+        }
         term.logFailure(
             term.submit(Command.newBuilder().setDropNode(command)), "dropping node " + nodeId);
       }

@@ -29,7 +29,7 @@ public final class Node {
   /** Stays 0 for a compute node, whose loss delays queries until it is detected. */
   LatenessAllowance allowance = new LatenessAllowance();
 
-  /** The time at which the node last stopped being live, or at which the term began. */
+  /** The time at which the node last stopped being live, or if that is unknown, the term began. */
   long unavailableSinceMillis;
 
   /** Whether an inventory has failed, or a process has died during one, since the node was live. */

@@ -1,8 +1,11 @@
 package io.kelvin.coordinator.replication;
 
+import com.google.protobuf.CodedOutputStream;
+import io.kelvin.coordinator.membership.FailureDetector;
 import io.kelvin.coordinator.membership.Membership;
 import io.kelvin.coordinator.membership.Node;
 import io.kelvin.coordinator.membership.Permission;
+import io.kelvin.coordinator.term.AbsenceTimeouts;
 import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
@@ -27,6 +30,7 @@ public final class SegmentPlacement {
   private final Placement placement;
   private final BlobIdAllocator blobIds;
   private final DeletionGuard deletionGuard;
+  private final long startMillis;
   private boolean hasSegments;
 
   SegmentPlacement(
@@ -40,6 +44,7 @@ public final class SegmentPlacement {
     this.placement = placement;
     this.blobIds = blobIds;
     this.deletionGuard = deletionGuard;
+    startMillis = term.getMillis();
     updateHasSegments();
     term.schedulePeriodic(RESERVE_INTERVAL_MILLIS, this::updateHasSegments);
   }
@@ -47,6 +52,11 @@ public final class SegmentPlacement {
   /** Returns a new id. Until it is released, the collection watermark passes no later blob id. */
   public CompletableFuture<Long> acquireCompactionId() {
     return blobIds.allocateBlobId().thenApply(blobIds::holdWatermark);
+  }
+
+  /** Holds the id of an earlier leader's compaction, like {@link #acquireCompactionId}. */
+  public void holdCompactionId(long compactionId) {
+    blobIds.holdWatermark(compactionId);
   }
 
   public void releaseCompactionId(long compactionId) {
@@ -147,6 +157,38 @@ public final class SegmentPlacement {
             .formatted(replicaCount, length, membership.describeUnavailableNodes(true)));
   }
 
+  /**
+   * Completes once this leader has had a heartbeat of each storage node, or counts it as dead.
+   * While too few take segments, and early in a term, which can follow a power loss, it also waits
+   * for those that may be restarting.
+   */
+  public CompletableFuture<Void> awaitNodeStates() {
+    boolean needsNodes =
+        listReliableNodes().size() < term.getOptions().replicaCount()
+            || term.getMillis() - startMillis < AbsenceTimeouts.RESTART_MILLIS;
+    if (membership.getNodes(Node::isStorage).stream()
+        .noneMatch(
+            node ->
+                node.getState() == Node.State.PRESUMED_LIVE
+                    || (needsNodes && membership.isBrieflyUnavailable(node)))) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return CompletableFuture.runAsync(
+            term::checkNotEnded,
+            action -> term.getLoop().schedule(FailureDetector.TICK_MILLIS, action))
+        .thenCompose(_ -> awaitNodeStates());
+  }
+
+  /** Returns a bound on the encoded length of one segment's copies in a swap. */
+  public long estimateCopyBytes() {
+    int maxCopyBytes =
+        membership.getNodes(Node::isStorage).stream()
+            .mapToInt(node -> CodedOutputStream.computeMessageSize(1, node.toCopy()))
+            .max()
+            .orElse(0);
+    return (long) term.getOptions().replicaCount() * maxCopyBytes;
+  }
+
   /** Returns whether a file with just these copies could replace others now. */
   public boolean areCopiesHealthy(List<BlobCopy> copies) {
     return isHealthy(
@@ -156,8 +198,11 @@ public final class SegmentPlacement {
   }
 
   /** Deletes segments that no swap will ever name. */
-  public void deleteAbandonedSegments(NodeInfo node, List<Long> segmentIds) {
-    deletionGuard.deleteAbandonedSegments(node, segmentIds);
+  public void deleteAbandonedSegments(String nodeId, List<Long> segmentIds) {
+    Node node = membership.findNode(nodeId);
+    if (node != null) {
+      deletionGuard.deleteAbandonedSegments(node.getInfo(), segmentIds);
+    }
   }
 
   private boolean isHealthy(List<Node> nodes) {

@@ -1,7 +1,8 @@
 package io.kelvin.testing.simulation;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
 import io.kelvin.coordinator.membership.Node;
-import io.kelvin.fakes.KnownBugs;
 import io.kelvin.protocol.proto.QueryPhase;
 import java.nio.file.Path;
 import java.util.List;
@@ -22,6 +23,7 @@ class StarvedHostTest {
 
   @TempDir Path directory;
   private boolean isStarved;
+  private boolean isCounting;
   private int deathCount;
   private long failedQueryCount;
 
@@ -32,22 +34,21 @@ class StarvedHostTest {
       new Simulation(seed, new DirectedScenario(this::runStarvedQueries), spillDirectory, false)
           .run();
     }
-    KnownBugs.expectFailure(
-        "K41",
-        deathCount > 0 || failedQueryCount > 0,
-        "running nodes were declared dead %d times, and %d of %d queries failed"
-            .formatted(deathCount, failedQueryCount, SEEDS.size() * QUERY_COUNT));
+    assertEquals(0, deathCount, "the deaths of running nodes");
+    assertEquals(0, failedQueryCount, "the failed queries");
   }
 
   private void runStarvedQueries(ScenarioContext context) {
     isStarved = true;
+    isCounting = true;
     SimulatedCluster cluster = context.cluster;
     cluster
         .getLeader()
         .coordinator
         .getServices()
         .membership()
-        .addListener(node -> deathCount += node.getState() == Node.State.DEAD ? 1 : 0);
+        .addListener(
+            node -> deathCount += isCounting && node.getState() == Node.State.DEAD ? 1 : 0);
     List<QueryClient> queries =
         Stream.generate(() -> context.submitFailingQuery(DirectedQueries.PARTITIONED))
             .limit(QUERY_COUNT)
@@ -60,6 +61,8 @@ class StarvedHostTest {
     cluster.dataNodes.forEach(node -> node.process.resume());
     context.waitUntil(
         "the end of the queries", () -> queries.stream().allMatch(QueryClient::hasEnded));
+    // The simulation's final checks crash nodes on purpose.
+    isCounting = false;
     failedQueryCount +=
         cluster.catalog.getQueries().stream()
             .filter(query -> query.getPhase() == QueryPhase.QUERY_PHASE_FAILED)
