@@ -12,7 +12,7 @@ evaluated against the nodes' states in the step of the event loop that submits t
 
 | Question | Options | Choice |
 |---|---|---|
-| Which files replace a retired one? | The swap's outputs; or the present files of its retained tiles | The latter. A tile can move to files that no swap has written |
+| Which files replace a retired one? | The swap's outputs; or the present files of its retained tiles | The latter. A tile can move to files that no swap has written. Those that provably have only its other chunks are left out ([K1003](bugs/bug-K1003-release-waits-for-neighbors.md)) |
 | How is the page cache bypassed? | Evict the file first; or direct I/O | Direct I/O, which leaves hot files cached. Pages are evicted after a mismatch, or the second verification would find them intact |
 | When is a segment read? | After the write and before the release; or only before the release | Only then: with both, a compaction moves 7 bytes on the disks for each byte of input, and now 5 |
 | How is a backup verified? | The holder parses its frames; or the leader compares what it reads back with what it wrote | The latter needs no new call, so it works with nodes of 0.6.0, and finds missing files and truncation |

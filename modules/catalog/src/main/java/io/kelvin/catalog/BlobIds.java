@@ -157,6 +157,10 @@ final class BlobIds {
   }
 
   void enableCollection(EnableCollection command) {
+    if (command.getWithdrawsConfirmation()) {
+      lastConfirmedNodeNumber = 0;
+      return;
+    }
     isCollectionDisabled = false;
     command.getConfirmedSegmentIdsList().forEach(unconfirmedSegmentIds::remove);
     int confirmedNodeNumber = command.getLastConfirmedNodeNumber();
@@ -164,6 +168,10 @@ final class BlobIds {
       lastConfirmedNodeNumber = confirmedNodeNumber;
       confirmedEndId = nextId;
     }
+  }
+
+  boolean isNodeConfirmed(int nodeNumber) {
+    return nodeNumber <= lastConfirmedNodeNumber;
   }
 
   /** Returns whether another catalog may have acknowledged this blob on the given node. */

@@ -309,6 +309,9 @@ public interface Catalog {
   /** Returns whether the node's copy has such an id, no retained tile and no confirmation. */
   boolean needsConfirmation(long blobId, int nodeNumber);
 
+  /** Returns whether an operator has confirmed the deletion of the node's unknown tiles. */
+  boolean isNodeConfirmed(int nodeNumber);
+
   /** Returns whether another catalog, or this one after its backup, can have committed the id. */
   boolean isForeign(long blobId);
 

@@ -718,6 +718,11 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
   }
 
   @Override
+  public boolean isNodeConfirmed(int nodeNumber) {
+    return tables.blobIds.isNodeConfirmed(nodeNumber);
+  }
+
+  @Override
   public boolean needsConfirmation(long blobId, int nodeNumber) {
     return tables.blobIds.needsConfirmation(blobId, nodeNumber) && !tables.tiles.hasFile(blobId);
   }

@@ -262,7 +262,9 @@ final class RandomCommands {
           command.setAdvanceWatermark(AdvanceWatermark.newBuilder().setBlobId(tile.getBlobId()));
       case ENABLE_COLLECTION ->
           command.setEnableCollection(
-              EnableCollection.newBuilder().setLastConfirmedNodeNumber(nodeNumber));
+              EnableCollection.newBuilder()
+                  .setLastConfirmedNodeNumber(nodeNumber)
+                  .setWithdrawsConfirmation(nodeNumber == 2));
       case PUT_USER ->
           command.setPutUser(
               PutUser.newBuilder()

@@ -284,6 +284,33 @@ final class CompactionTest {
   }
 
   @Test
+  void purgedTilesLeaveTheDisksWhileOneOfTwoRacksIsFull() {
+    startCluster(true, AMPLE_SPACE_BYTES, 0);
+    for (int index = 0; index < 4; index++) {
+      cluster.storageNodes.get(index).startInRack("rack-" + index / 2);
+    }
+    cluster.loop.runFor(5_000);
+    ingestTiles(60);
+    compactDataset();
+    cluster.loop.runFor(5_000);
+    for (FakeNode node : cluster.storageNodes.subList(0, 2)) {
+      node.capacityBytes = node.tiles.size() * FakeNode.TILE_HEADER.getLength() * 8 / 7;
+    }
+    cluster.loop.runFor(5_000);
+    for (int index = 0; index < 60; index += 2) {
+      DeleteTile.Builder deletion =
+          DeleteTile.newBuilder()
+              .setDataset(DATASET)
+              .setTileId("tile-" + index)
+              .setRequestId("deletion-" + index);
+      cluster.await(
+          cluster.getLeader().term().submit(Command.newBuilder().setDeleteTile(deletion)));
+    }
+    cluster.loop.runFor(TestCluster.RETENTION_MILLIS + 120_000);
+    assertEquals(30 * 50, getLayout().getSegmentReadingCount());
+  }
+
+  @Test
   void segmentsAvoidNodesInMaintenance() {
     startCluster(false, AMPLE_SPACE_BYTES, 20);
     FakeNode node = cluster.storageNodes.getFirst();

@@ -7,11 +7,18 @@ import io.kelvin.coordinator.term.LayoutPins;
 import io.kelvin.core.QueryParser;
 import io.kelvin.protocol.DriverMethods;
 import io.kelvin.protocol.LeaderMethods;
+import io.kelvin.protocol.proto.Command;
+import io.kelvin.protocol.proto.CommitUploadRequest;
 import io.kelvin.protocol.proto.RecoverSliceRequest;
+import io.kelvin.protocol.proto.SegmentContent;
 import io.kelvin.protocol.proto.StartDriverRequest;
+import io.kelvin.protocol.proto.SwapFiles;
+import io.kelvin.protocol.proto.TileRecord;
+import io.kelvin.protocol.proto.TileUpload;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -118,6 +125,54 @@ class FileReleaseTest {
     assertTrue(cluster.getStoredBlobIds().containsAll(inputIds));
     cluster.await(explanation);
     assertReleased(segmentId);
+  }
+
+  @Test
+  void rewriteIsReleasedWhileAnotherSegmentOfItsTilesLacksAReplica() {
+    List<Long> segmentIds = swapHalves(inputIds, 2);
+    cluster.loop.runFor(RELEASE_MILLIS);
+    assertEquals(Set.copyOf(segmentIds), cluster.getStoredBlobIds());
+    long neighborId = segmentIds.getLast();
+    cluster.storageNodes.forEach(node -> node.isCopyFailing = true);
+    cluster.getReplicas(cluster.catalog.findTile(neighborId).orElseThrow()).getFirst().kill();
+    cluster.loop.runFor(HOLD_MILLIS);
+
+    long rewriteId = swapHalves(Set.of(segmentIds.getFirst()), 1).getFirst();
+    cluster.loop.runFor(HOLD_MILLIS);
+    assertEquals(0, cluster.catalog.getFileLayout(TestCluster.DATASET).getRetiredFileCount());
+    assertEquals(
+        Set.of(rewriteId, neighborId),
+        cluster.storageNodes.stream()
+            .filter(FakeNode::isRunning)
+            .flatMap(node -> node.tiles.stream())
+            .collect(Collectors.toSet()));
+  }
+
+  /** Swaps {@code blobIds} for segments that each have half of every tile's readings. */
+  private List<Long> swapHalves(Set<Long> blobIds, int segmentCount) {
+    SwapFiles.Builder swap =
+        SwapFiles.newBuilder().setDataset(TestCluster.DATASET).addAllInputBlobIds(blobIds);
+    for (int index = 0; index < segmentCount; index++) {
+      TileUpload unused = cluster.createUpload("segment", "00");
+      CommitUploadRequest file =
+          cluster.writeCopies(unused, cluster.await(cluster.placeTile(unused)));
+      SegmentContent.Builder content =
+          swap.setCompactionId(file.getBlobId())
+              .addOutputsBuilder()
+              .addAllCopies(file.getCopiesList())
+              .getContentBuilder()
+              .setBlobId(file.getBlobId())
+              .setLength(file.getLength())
+              .setIndexLength(file.getIndexLength())
+              .addAllSections(file.getSectionsList());
+      for (TileRecord tile : cluster.getLiveTiles()) {
+        content
+            .addMemberVersions(tile.getVersion())
+            .addMemberReadingCounts(tile.getReadingCount() / 2);
+      }
+    }
+    cluster.await(cluster.getLeader().term().submit(Command.newBuilder().setSwapFiles(swap)));
+    return swap.getOutputsList().stream().map(output -> output.getContent().getBlobId()).toList();
   }
 
   private void assertKept() {

@@ -11,6 +11,7 @@ import io.kelvin.coordinator.leader.LeaderServices;
 import io.kelvin.coordinator.membership.Node;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
+import io.kelvin.protocol.FeatureLevels;
 import io.kelvin.protocol.LeaderMethods;
 import io.kelvin.protocol.proto.AcceptQuery;
 import io.kelvin.protocol.proto.CatalogPosition;
@@ -25,6 +26,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -39,7 +41,7 @@ class LineageTest {
 
   private static final long YEAR_MILLIS = Duration.ofDays(365).toMillis();
 
-  private final TestCluster cluster = new TestCluster(2, 1);
+  private TestCluster cluster = new TestCluster(2, 1);
   private final FakeNode node = cluster.storageNodes.getFirst();
   @TempDir Path directory;
 
@@ -326,6 +328,70 @@ class LineageTest {
     cluster.await(enableCollection(tiles.size()));
     cluster.loop.runFor(COLLECTION_MILLIS);
     assertEquals(Set.of(), added.tiles);
+  }
+
+  @Test
+  void confirmationDoesNotCoverADiskThatItsNodeLacked() throws IOException {
+    cluster = new TestCluster(4, 1, 2, 1, TestCluster.REPAIR_GRACE_MILLIS, FeatureLevels.LATEST);
+    FakeNode late = cluster.storageNodes.getFirst();
+    Set<Long> unknownIds = new HashSet<>();
+    cluster.await(cluster.callLeader(LeaderMethods.HEARTBEAT, returnDisk(late, unknownIds)));
+    late.start();
+    cluster.loop.runFor(COLLECTION_MILLIS);
+    assertEquals(Node.State.LIVE, cluster.getState(late));
+    assertTrue(late.tiles.containsAll(unknownIds));
+    cluster.await(enableCollection(unknownIds.size()));
+    cluster.loop.runFor(COLLECTION_MILLIS);
+    assertTrue(Collections.disjoint(late.tiles, unknownIds));
+  }
+
+  @Test
+  void diskThatItsNodeLackedAtAConfirmationIsRefusedBeforeAnUpgrade() throws IOException {
+    cluster = new TestCluster(4, 1);
+    HeartbeatRequest heartbeat = returnDisk(cluster.storageNodes.getFirst(), new HashSet<>());
+    String message =
+        cluster.awaitFailure(
+            ErrorCode.UNAVAILABLE, cluster.callLeader(LeaderMethods.HEARTBEAT, heartbeat));
+    assertTrue(message.contains("remove-node"), message);
+  }
+
+  @Test
+  void confirmationFailsIfANodeRestartsDuringItsAudit() throws IOException {
+    byte[] backup = captureCatalog(cluster.catalog);
+    cluster.ingestTiles(1);
+    restoreBackup(backup);
+    String slowAddress = cluster.storageNodes.getLast().getInfo().getAddress();
+    cluster.network.requestDelayMillis = call -> call.to().equals(slowAddress) ? 2_000 : 1;
+    CompletableFuture<?> confirmation = enableCollection(1);
+    cluster.loop.runFor(100);
+    node.start();
+    cluster.awaitFailure(ErrorCode.UNAVAILABLE, confirmation);
+    assertFalse(cluster.catalog.isCollectionEnabled());
+  }
+
+  /**
+   * Confirms a restore while {@code late} has an empty disk, stops it, and gives it its own. Adds
+   * its files that the backup lacks to {@code unknownIds}, and returns its first heartbeat.
+   */
+  private HeartbeatRequest returnDisk(FakeNode late, Set<Long> unknownIds) throws IOException {
+    cluster.ingestTiles(8);
+    Set<Long> knownIds = Set.copyOf(late.tiles);
+    byte[] backup = captureCatalog(cluster.catalog);
+    cluster.ingestTiles(8);
+    late.tiles.stream().filter(blobId -> !knownIds.contains(blobId)).forEach(unknownIds::add);
+    assertNotEquals(Set.of(), unknownIds);
+    late.tiles.clear();
+    late.start();
+    restoreBackup(backup);
+    cluster.await(enableCollection(8));
+    cluster.loop.runFor(COLLECTION_MILLIS);
+    late.kill();
+    late.tiles.addAll(unknownIds);
+    return HeartbeatRequest.newBuilder()
+        .setInfo(late.getInfo())
+        .addAllSampleBlobIds(knownIds)
+        .addAllSampleBlobIds(unknownIds)
+        .build();
   }
 
   @Test

@@ -96,6 +96,9 @@ public final class FeatureLevels {
   /** The records of dead storage nodes have the start of their absence. */
   public static final int ABSENCE_TIMES = 7;
 
+  /** A disk that joins after enable-collection ends that confirmation. */
+  public static final int CONFIRMATION_WITHDRAWAL = 7;
+
   public static final int LATEST = 7;
 
   /** The levels of this build. */

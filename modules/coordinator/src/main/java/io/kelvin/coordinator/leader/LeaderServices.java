@@ -143,8 +143,9 @@ public record LeaderServices(
     term.checkNotHalted(ErrorCode.UNAVAILABLE);
     Optional<Lineage> assignment = lineageCheck.findAssignment(request);
     if (assignment.isPresent()) {
-      return CompletableFuture.completedFuture(
-          HeartbeatResponse.newBuilder().setLineage(assignment.get()).build());
+      return lineageCheck
+          .withdrawConfirmation(request)
+          .thenApply(_ -> HeartbeatResponse.newBuilder().setLineage(assignment.get()).build());
     }
     return rollbackCheck
         .checkPosition(request.getInfo().getNodeId(), request.getCatalogPosition())

@@ -5,6 +5,8 @@ import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.FeatureLevels;
+import io.kelvin.protocol.proto.Command;
+import io.kelvin.protocol.proto.EnableCollection;
 import io.kelvin.protocol.proto.FeatureRange;
 import io.kelvin.protocol.proto.HeartbeatRequest;
 import io.kelvin.protocol.proto.Lineage;
@@ -77,6 +79,34 @@ public final class LineageCheck {
             .clearEarlierGenerationIds()
             .addAllEarlierGenerationIds(earlierIds)
             .build());
+  }
+
+  /**
+   * Completes once the sender of {@code heartbeat} may record its assigned lineage. A confirmation
+   * of enable-collection names nodes, but has counted only the files that they had then.
+   */
+  public CompletableFuture<?> withdrawConfirmation(HeartbeatRequest heartbeat) {
+    if (heartbeat.getSampleBlobIdsCount() == 0
+        || catalog.getLineage().getEarlierGenerationIdsCount() == 0
+        || catalog
+            .findNode(heartbeat.getInfo().getNodeId())
+            .filter(node -> catalog.isNodeConfirmed(node.getNodeNumber()))
+            .isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    if (catalog.getFeatureLevel() < FeatureLevels.CONFIRMATION_WITHDRAWAL) {
+      throw createRefusal(
+          heartbeat,
+          "enable-collection may not have counted the files in its data directory. It can join at"
+              + " feature level %d, or after remove-node"
+                  .formatted(FeatureLevels.CONFIRMATION_WITHDRAWAL));
+    }
+    LOG.warn(
+        "node {} joins with files that enable-collection has not counted; unknown tiles stay until it is repeated",
+        heartbeat.getInfo().getNodeId());
+    return term.submit(
+        Command.newBuilder()
+            .setEnableCollection(EnableCollection.newBuilder().setWithdrawsConfirmation(true)));
   }
 
   private KelvinException createRefusal(HeartbeatRequest heartbeat, String reason) {

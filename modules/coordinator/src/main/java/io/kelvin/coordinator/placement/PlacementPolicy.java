@@ -10,6 +10,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -149,6 +151,39 @@ public final class PlacementPolicy {
   public Map<Node, Double> computeFairShares(List<Node> nodes) {
     return FairShares.computeShares(
         nodes, getDomains(), replicaCount, nodes.stream().mapToLong(this::getReplicaBytes).sum());
+  }
+
+  /** Returns how many bytes of files fit on {@code nodes}, with fully spread replicas. */
+  public long computeFittingBytes(List<Node> nodes, ToLongFunction<Node> getFreeBytes) {
+    long fittingBytes = divideSpace(nodes.stream().mapToLong(getFreeBytes), replicaCount);
+    for (FailureDomains.Level level : List.of(getDomains().hosts, getDomains().racks)) {
+      Map<Integer, Long> freeBytesByDomain =
+          nodes.stream()
+              .collect(
+                  Collectors.groupingBy(
+                      node -> level.getDomainId(node.getNumber()),
+                      Collectors.summingLong(getFreeBytes)));
+      LongStream freeBytes = freeBytesByDomain.values().stream().mapToLong(Long::longValue);
+      fittingBytes =
+          Math.min(fittingBytes, divideSpace(freeBytes, level.getRequiredCount(replicaCount)));
+    }
+    return fittingBytes;
+  }
+
+  /** Returns how many bytes fit if each needs {@code copyCount} distinct {@code freeBytes}. */
+  private static long divideSpace(LongStream freeBytes, int copyCount) {
+    long[] sortedBytes = freeBytes.sorted().toArray();
+    long fittingBytes = Long.MAX_VALUE;
+    long sum = 0;
+    // Without the entries after index, which can each take a copy of everything.
+    for (int index = 0; index < sortedBytes.length; index++) {
+      sum += sortedBytes[index];
+      int remainingCount = copyCount - (sortedBytes.length - 1 - index);
+      if (remainingCount > 0) {
+        fittingBytes = Math.min(fittingBytes, sum / remainingCount);
+      }
+    }
+    return sortedBytes.length < copyCount ? 0 : fittingBytes;
   }
 
   /** Returns the total length of the catalog's replicas on {@code node}. */

@@ -94,7 +94,20 @@ final class CollectionSwitch {
               }
               return confirmDeletion(result, confirmedTileCount);
             })
+        .thenRun(() -> checkSameProcesses(nodes, copies))
         .thenCompose(_ -> term.submit(request.setEnableCollection(command)));
+  }
+
+  /** A node that has restarted since the audit began can have another disk. */
+  private static void checkSameProcesses(List<Node> nodes, List<BlobCopy> copies) {
+    for (int index = 0; index < nodes.size(); index++) {
+      Node node = nodes.get(index);
+      if (!node.isLive() || !node.toCopy().equals(copies.get(index))) {
+        throw new KelvinException(
+            ErrorCode.UNAVAILABLE,
+            "node " + node.getId() + " has stopped or restarted while its files were counted");
+      }
+    }
   }
 
   private void checkRetainedTiles(CollectionAudit result) {

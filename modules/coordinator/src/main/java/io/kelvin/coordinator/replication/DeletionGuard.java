@@ -101,7 +101,7 @@ public final class DeletionGuard {
     ReleaseFiles command =
         ReleaseFiles.newBuilder().setDataset(dataset).setLayoutVersion(swap.version()).build();
     return retainedReadings
-        .findSuccessors(dataset, swap.inputBlobIds())
+        .findSuccessors(dataset, swap)
         .thenCompose(
             successorIds -> {
               RedundancyCheck check = new RedundancyCheck(checkContext, null);

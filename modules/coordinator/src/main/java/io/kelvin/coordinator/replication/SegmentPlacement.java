@@ -75,7 +75,9 @@ public final class SegmentPlacement {
         / term.getOptions().replicaCount();
   }
 
-  /** Returns how many bytes of files still fit, with each one's replicas on distinct nodes. */
+  /**
+   * Returns how many bytes of files still fit, with each one's replicas in proper failure domains.
+   */
   public long getFreeBytes() {
     return getFittingBytes(false);
   }
@@ -114,22 +116,9 @@ public final class SegmentPlacement {
   }
 
   private long getFittingBytes(boolean usesReserve) {
-    long[] freeBytes =
-        listReliableNodes().stream()
-            .mapToLong(node -> getAvailableBytes(node, usesReserve))
-            .sorted()
-            .toArray();
-    long fittingBytes = Long.MAX_VALUE;
-    long sum = 0;
-    // Without the nodes after index, which can each take a replica of everything.
-    for (int index = 0; index < freeBytes.length; index++) {
-      sum += freeBytes[index];
-      int replicaCount = term.getOptions().replicaCount() - (freeBytes.length - 1 - index);
-      if (replicaCount > 0) {
-        fittingBytes = Math.min(fittingBytes, sum / replicaCount);
-      }
-    }
-    return freeBytes.length < term.getOptions().replicaCount() ? 0 : fittingBytes;
+    return placement
+        .getPolicy()
+        .computeFittingBytes(listReliableNodes(), node -> getAvailableBytes(node, usesReserve));
   }
 
   /**

@@ -1,0 +1,10 @@
+# K1005: `enable-collection` covers a disk that it has not seen (a loss)
+
+- **Found by** a tester (a model). After the restore of an older backup, two storage nodes ran without their disks, and the operator confirmed the deletion of 40 unknown tiles.
+  The disks were then mounted, and both copies of 8 further acknowledged tiles were deleted.
+- **Cause.** A confirmation names the nodes up to a number, and a node keeps its number whatever its disk.
+- **Fix.** Before the leader gives its lineage to a confirmed node that has files but no lineage, it commits the withdrawal of the confirmation. Below feature level 7 it refuses that node.
+  A confirmation also fails if a node stops or restarts during its audit.
+- **Rejected.** Always refusing until `remove-node`: the empty disk may meanwhile have become a tile's last replica.
+- **Cost.** The withdrawal applies to all nodes, so confirmed files that have not been deleted yet are counted again.
+- **Tests.** `LineageTest`: `confirmationDoesNotCoverADiskThatItsNodeLacked`, `diskThatItsNodeLackedAtAConfirmationIsRefusedBeforeAnUpgrade` and `confirmationFailsIfANodeRestartsDuringItsAudit`.
