@@ -2,6 +2,7 @@ package io.kelvin.aggregate;
 
 import io.kelvin.core.Batch;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -11,6 +12,9 @@ import java.util.List;
 final class RowCodec {
   private static final int HEADER_BYTES = Character.BYTES + CellCodec.HEADER_BYTES;
   private static final int MIN_BUFFER_BYTES = 1024;
+
+  /** Beyond this, doubling would leave up to half of a task's contribution unused and uncharged. */
+  private static final int MAX_DOUBLED_BYTES = 32 << 10;
 
   private final List<ValueRange> inputRanges;
   private final int valueBytes;
@@ -72,6 +76,10 @@ final class RowCodec {
   }
 
   private final class GrowingBuffer implements RowBuffer {
+    /** The earlier rows, without unused bytes. */
+    private final List<byte[]> pages = new ArrayList<>();
+
+    private int pageBytes;
     private ByteBuffer bytes = Buffers.allocate(0);
 
     @Override
@@ -79,7 +87,14 @@ final class RowCodec {
       if (batch.count == 0) {
         return;
       }
-      long requiredBytes = bytes.position() + HEADER_BYTES + (long) batch.count * getRowBytes();
+      long batchBytes = HEADER_BYTES + (long) batch.count * getRowBytes();
+      if (batchBytes > bytes.remaining() && bytes.position() > MAX_DOUBLED_BYTES) {
+        byte[] page = new byte[bytes.position()];
+        bytes.flip().get(page).clear();
+        pages.add(page);
+        pageBytes = Math.addExact(pageBytes, page.length);
+      }
+      long requiredBytes = bytes.position() + batchBytes;
       if (requiredBytes > bytes.capacity()) {
         long capacity = Math.max(requiredBytes, Math.max(MIN_BUFFER_BYTES, 2L * bytes.position()));
         bytes = Buffers.allocate(capacity).put(bytes.flip());
@@ -89,16 +104,19 @@ final class RowCodec {
 
     @Override
     public int getByteCount() {
-      return bytes.position();
+      return pageBytes + bytes.position();
     }
 
     @Override
     public void writeTo(ByteBuffer target) {
+      pages.forEach(target::put);
       target.put(bytes.slice(0, bytes.position()));
     }
 
     @Override
     public void clear() {
+      pages.clear();
+      pageBytes = 0;
       bytes.clear();
     }
   }

@@ -171,7 +171,9 @@ final class DriverChannel {
   private Stream<TaskRun> streamRecallableTasks() {
     return session.resources.chunkSource().isStorageSlow() && countBacklog() < MIN_RECALLED_BACKLOG
         ? Stream.empty()
-        : scheduler.streamWaitingTasks().filter(run -> run.session == session);
+        : scheduler
+            .streamWaitingTasks()
+            .filter(run -> run.session == session && !run.hasBeenScanned());
   }
 
   /** While storage is slow every node has waiting tasks, so those of later queries do not count. */

@@ -256,6 +256,12 @@ final class ReadHandler implements Transport.Handler<ReadBlobsRequest, ReadBlobs
               ? null
               : BucketReads.selectBuckets(
                   source, selection.filters(), context.transport()::allocate, response, onMissing);
+      int maxSelectedBytes = request.message.getMaxSelectedBytes();
+      if (buckets != null && maxSelectedBytes > 0 && buckets.getLength() > maxSelectedBytes) {
+        buckets.close();
+        response.setExceedsLimit(true);
+        return Payload.EMPTY;
+      }
       if (buckets != null && filterCount == ranges.size()) {
         return buckets;
       }

@@ -169,6 +169,18 @@ class BlobServiceTest {
     assertEquals(
         ByteBuffer.allocate(49).put(buckets).put(tile.slice(100, 10)).flip(),
         response.payload().getBuffer());
+
+    for (int maxBytes : new int[] {38, 39}) {
+      ReadBlobsRequest limited = request.toBuilder().setMaxSelectedBytes(maxBytes).build();
+      response =
+          second
+              .transport
+              .exchange(
+                  first.getAddress(), BlobMethods.READ_BLOBS, Envelope.of(limited), TIMEOUT_MILLIS)
+              .join();
+      assertEquals(maxBytes == 38, response.message().getExceedsLimit());
+      assertEquals(maxBytes == 38 ? 0 : 49, response.payload().getLength());
+    }
   }
 
   @Test

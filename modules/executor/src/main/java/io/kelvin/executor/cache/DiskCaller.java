@@ -2,7 +2,7 @@ package io.kelvin.executor.cache;
 
 import io.kelvin.transport.EventLoop;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,23 +37,36 @@ public final class DiskCaller {
 
   /**
    * Passes {@code capacity}'s bytes to {@code listener} on the event loop, and then truncates the
-   * file to them.
+   * file to them. The listener is called again, in a later event, until it returns true.
    */
-  public void resizeFilePeriodically(CacheDisk.Call<Long> capacity, LongConsumer listener) {
+  public void resizeFilePeriodically(CacheDisk.Call<Long> capacity, LongPredicate listener) {
     callDisk(capacity)
         .thenCompose(
             capacityBytes -> {
-              listener.accept(capacityBytes);
-              return callDisk(
-                  () -> {
-                    disk.file().truncate(capacityBytes);
-                    return true;
-                  });
+              CompletableFuture<Long> resize = new CompletableFuture<>();
+              runResizeStep(capacityBytes, listener, resize);
+              return resize;
             })
+        .thenCompose(
+            capacityBytes ->
+                callDisk(
+                    () -> {
+                      disk.file().truncate(capacityBytes);
+                      return true;
+                    }))
         .whenComplete(
             (_, _) ->
                 loop.schedule(
                     RESIZE_INTERVAL_MILLIS, () -> resizeFilePeriodically(capacity, listener)));
+  }
+
+  private void runResizeStep(
+      long capacityBytes, LongPredicate listener, CompletableFuture<Long> resize) {
+    if (listener.test(capacityBytes)) {
+      resize.complete(capacityBytes);
+    } else {
+      loop.schedule(1, () -> runResizeStep(capacityBytes, listener, resize));
+    }
   }
 
   public void logFailure(String reason) {

@@ -1,5 +1,7 @@
 package io.kelvin.executor.cache;
 
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
@@ -26,21 +28,27 @@ public final class ExtentTable {
 
   private static final double MAX_PINNED_SHARE = 1.0 / 3;
 
+  /** Removing this many extents of a table of millions takes about 15 ms. */
+  private static final int MAX_EXTENTS_PER_RESIZE_STEP = 1024;
+
   private final TreeSet<Extent> byOffset = new TreeSet<>(ExtentTable::compareOffsets);
 
   /** The extents that waiting tasks need, oldest first, whatever their frequencies. */
-  private final SequencedSet<Extent> pinned = new LinkedHashSet<>();
+  private SequencedSet<Extent> pinned = new LinkedHashSet<>();
 
   /** The extents that can be evicted: those that are neither pinned nor being read or written. */
   private final TreeSet<Extent> byFrequency = new TreeSet<>(ExtentTable::compareFrequencies);
 
-  private final SpaceAllocator space = new SpaceAllocator();
+  private SpaceAllocator space = new SpaceAllocator();
   private final AccessHistory history;
   private final long historyBytes;
   private final long maxExtentCount;
   private long accessedBytes;
   private long pinnedBytes;
   private boolean isFull;
+
+  /** While the file shrinks, the last extent that has been examined. */
+  private @Nullable Extent resizeCursor;
 
   /** Creates a table with a capacity of 0 that takes at most {@code maxMemoryBytes} of heap. */
   public ExtentTable(long maxMemoryBytes) {
@@ -58,15 +66,30 @@ public final class ExtentTable {
     return isFull;
   }
 
-  /** Sets the file's greatest length, and removes the extents beyond it. */
-  public void setCapacityBytes(long capacityBytes) {
+  /**
+   * Sets the file's greatest length, and removes the extents beyond it. Returns false after a
+   * bounded part of that work; the caller then repeats the call with the same {@code
+   * capacityBytes}, and no range is admitted meanwhile.
+   */
+  public boolean setCapacityBytes(long capacityBytes) {
     if (!space.isFreeFrom(capacityBytes)) {
-      byOffset.stream()
+      List<Extent> extents = new ArrayList<>();
+      Iterator<Extent> remaining =
+          (resizeCursor == null ? byOffset : byOffset.tailSet(resizeCursor, false)).iterator();
+      while (remaining.hasNext() && extents.size() < MAX_EXTENTS_PER_RESIZE_STEP) {
+        extents.add(remaining.next());
+      }
+      resizeCursor = remaining.hasNext() ? extents.getLast() : null;
+      extents.stream()
           .filter(extent -> extent.spans.stream().anyMatch(span -> span.getEnd() > capacityBytes))
-          .toList()
           .forEach(this::removeExtent);
+      if (!space.isFreeFrom(capacityBytes)) {
+        return false;
+      }
     }
+    resizeCursor = null;
     space.setCapacityBytes(capacityBytes);
+    return true;
   }
 
   /** Returns the readable extent that contains the whole range, if any. */
@@ -114,7 +137,9 @@ public final class ExtentTable {
    */
   public @Nullable Extent admitRange(
       long blobId, int offset, int length, float frequency, boolean isAwaited) {
-    if (length > space.getCapacityBytes() || findLastOverlap(blobId, offset, length) != null) {
+    if (resizeCursor != null
+        || length > space.getCapacityBytes()
+        || findLastOverlap(blobId, offset, length) != null) {
       return null;
     }
     while (true) {
@@ -177,7 +202,13 @@ public final class ExtentTable {
 
   /** Removes all extents, including those that are being read or written. */
   public void clear() {
-    List.copyOf(byOffset).forEach(this::removeExtent);
+    long capacityBytes = space.getCapacityBytes();
+    space = new SpaceAllocator();
+    space.setCapacityBytes(capacityBytes);
+    byOffset.clear();
+    byFrequency.clear();
+    pinned = new LinkedHashSet<>();
+    pinnedBytes = 0;
   }
 
   private void unpinOldestExtent() {

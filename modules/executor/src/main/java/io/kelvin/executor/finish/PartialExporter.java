@@ -1,7 +1,6 @@
 package io.kelvin.executor.finish;
 
 import com.google.protobuf.ByteString;
-import io.kelvin.aggregate.BlockPartial;
 import io.kelvin.core.Optimization;
 import io.kelvin.executor.partial.Fragments;
 import io.kelvin.executor.partial.PartialTable;
@@ -16,12 +15,8 @@ import io.kelvin.protocol.proto.PartialKey;
 import io.kelvin.transport.Envelope;
 import io.kelvin.transport.Payload;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
-import java.util.stream.IntStream;
 
 /** Serves a holder's partial to the slice's owner, a bounded part at a time. */
 public final class PartialExporter {
@@ -57,35 +52,25 @@ public final class PartialExporter {
         });
   }
 
-  private static Envelope<FetchPartialResponse> encode(
+  static Envelope<FetchPartialResponse> encode(
       SlicePartial partial, ByteString coverage, FetchPartialRequest request, boolean isSparse) {
     FetchPartialResponse.Builder response = FetchPartialResponse.newBuilder().setCoverage(coverage);
     Fragments fragments = new Fragments();
-    int index = 0;
+    int startIndex = 0;
     for (Map.Entry<Integer, SharedBlock> block : partial.sealBlocks().entrySet()) {
-      for (Supplier<ByteBuffer> piece : listPieces(block.getValue(), isSparse)) {
-        if (index >= request.getFirstFragment() && response.getNextFragment() == 0) {
-          if (fragments.getByteCount() >= request.getMaxBytes()) {
-            response.setNextFragment(index);
-          } else {
-            response.addFragments(fragments.addFragment(block.getKey(), piece.get(), false));
-          }
+      int pieceCount = block.getValue().getPieceCount();
+      for (int piece = Math.max(0, request.getFirstFragment() - startIndex);
+          piece < pieceCount && response.getNextFragment() == 0;
+          piece++) {
+        if (fragments.getByteCount() >= request.getMaxBytes()) {
+          response.setNextFragment(startIndex + piece);
+        } else {
+          ByteBuffer bytes = block.getValue().exportPiece(piece, isSparse);
+          response.addFragments(fragments.addFragment(block.getKey(), bytes, false));
         }
-        index++;
       }
+      startIndex += pieceCount;
     }
     return new Envelope<>(response.build(), Payload.wrap(fragments.createPayload()));
-  }
-
-  private static List<Supplier<ByteBuffer>> listPieces(SharedBlock block, boolean isSparse) {
-    List<Supplier<ByteBuffer>> pieces = new ArrayList<>(block.getSpilledPieces());
-    for (BlockPartial stripe : block.getStripes()) {
-      IntStream.range(0, stripe.getPieceCount())
-          .forEach(
-              piece ->
-                  pieces.add(
-                      () -> isSparse ? stripe.exportPiece(piece) : stripe.exportDensePiece(piece)));
-    }
-    return pieces;
   }
 }

@@ -139,6 +139,26 @@ public final class SharedBlock {
         .toList();
   }
 
+  /** Returns the number of pieces of a sealed block, on disk and in memory. */
+  public int getPieceCount() {
+    return spilledPieces.size() + getStripes().stream().mapToInt(BlockPartial::getPieceCount).sum();
+  }
+
+  /** Encodes one piece of a sealed block. Unless {@code isSparse}, it includes empty cells. */
+  public ByteBuffer exportPiece(int pieceIndex, boolean isSparse) {
+    if (pieceIndex < spilledPieces.size()) {
+      return spillFile.read(spilledPieces.get(pieceIndex));
+    }
+    int remaining = pieceIndex - spilledPieces.size();
+    for (BlockPartial stripe : getStripes()) {
+      if (remaining < stripe.getPieceCount()) {
+        return isSparse ? stripe.exportPiece(remaining) : stripe.exportDensePiece(remaining);
+      }
+      remaining -= stripe.getPieceCount();
+    }
+    throw new IndexOutOfBoundsException("piece " + pieceIndex + " of " + getPieceCount());
+  }
+
   long getUpdateTime() {
     return updateTime;
   }
@@ -158,6 +178,8 @@ public final class SharedBlock {
           for (int piece = 0;
               stripe.partial != null && piece < stripe.partial.getPieceCount();
               piece++) {
+            // The values of a percentile can be gigabytes.
+            account.recordStep();
             extents.add(spillFile.append(stripe.partial.exportPiece(piece)));
             byteCount += extents.getLast().length();
           }

@@ -151,8 +151,8 @@ public final class ChunkLease implements AutoCloseable {
   }
 
   /**
-   * Makes {@link #estimateBytes} count only the expected share of a column chunk's buckets. {@link
-   * #readColumns} then fails with {@link DenseBucketsException} if they take far more.
+   * Makes {@link #estimateBytes} count only the expected share of a column chunk's buckets, and a
+   * margin. {@link #readColumns} then fails with {@link DenseBucketsException} if they take more.
    */
   public void expectSparseBuckets() {
     expectsSparseBuckets = true;
@@ -174,16 +174,17 @@ public final class ChunkLease implements AutoCloseable {
     if (!expectsSparseBuckets) {
       return byteCount;
     }
+    long unexpectedBytes = 0;
     for (ColumnSelection.Tile tile : selection.tiles) {
       for (Map.Entry<Integer, BucketFilter> filter : tile.filters().entrySet()) {
         int start = tile.index().getEntryStart(filter.getKey());
         int length = tile.index().getEntryStart(filter.getKey() + 1) - start;
         if (findExtent(tile.blobId(), start, length) == null) {
-          byteCount -= length - TileRange.Buckets.estimateLength(length, filter.getValue());
+          unexpectedBytes += length - TileRange.Buckets.estimateLength(length, filter.getValue());
         }
       }
     }
-    return byteCount;
+    return byteCount - unexpectedBytes + TileRange.Buckets.getMarginBytes(unexpectedBytes);
   }
 
   /**

@@ -227,8 +227,11 @@ final class DiskCache {
     diskCaller.resizeFilePeriodically(
         () -> Math.min(maxFileBytes, disk.computeCapacityBytes(2)),
         capacityBytes -> {
-          table.setCapacityBytes(capacityBytes);
-          table.expirePins(EXPIRING_PIN_SHARE_PER_RESIZE);
+          boolean isResized = table.setCapacityBytes(capacityBytes);
+          if (isResized) {
+            table.expirePins(EXPIRING_PIN_SHARE_PER_RESIZE);
+          }
+          return isResized;
         });
   }
 }

@@ -126,6 +126,9 @@ final class ReplicaReader {
     private final ReadMover mover;
     private long freeBytes = Long.MAX_VALUE;
 
+    /** The share of a range's bytes beyond its estimate for which the job has memory. */
+    private double marginShare = 1;
+
     /** If set, it gets the bytes, and the ranges get no contents. */
     private PrefetchBuffer.@Nullable Area area;
 
@@ -154,9 +157,17 @@ final class ReplicaReader {
       return completion;
     }
 
-    /** Makes the reads fail if {@code ranges} exceed their estimates by more than a response. */
+    /**
+     * Makes the reads fail if the buckets of a request exceed their part of the job's memory. A
+     * node of release 0.6.0 sends them anyway, so the total is checked too.
+     */
     void limitToEstimates(List<? extends TileRange> ranges) {
-      freeBytes = MAX_REQUEST_BYTES + ranges.stream().mapToLong(TileRange::estimateLength).sum();
+      long expectedBytes = ranges.stream().mapToLong(TileRange::estimateLength).sum();
+      long unexpectedBytes = ranges.stream().mapToLong(range -> range.length).sum() - expectedBytes;
+      long marginBytes = TileRange.Buckets.getMarginBytes(unexpectedBytes);
+      marginShare =
+          marginBytes == unexpectedBytes ? 1 : (double) marginBytes / (double) unexpectedBytes;
+      freeBytes = expectedBytes + marginBytes;
     }
 
     /** Makes the reads fail with {@link PrefetchDroppedException} if {@code area} is dropped. */
@@ -424,6 +435,7 @@ final class ReplicaReader {
       }
       if (ranges.stream().anyMatch(range -> !range.getFilter().isAll())) {
         ranges.forEach(range -> message.addBucketFilters(encodeFilter(range.getFilter())));
+        message.setMaxSelectedBytes(computeMaxSelectedBytes());
       }
       reads.pendingRequests.add(this);
       reads.byteCount += byteCount;
@@ -437,6 +449,19 @@ final class ReplicaReader {
               this::readsLastReplica,
               this::verifyResponse);
       call.whenComplete(this::acceptResponse);
+    }
+
+    /** Returns 0 if the job has memory for all of the buckets. */
+    private int computeMaxSelectedBytes() {
+      if (reads.marginShare >= 1) {
+        return 0;
+      }
+      int expectedBytes =
+          ranges.stream()
+              .filter(range -> !range.getFilter().isAll())
+              .mapToInt(TileRange::estimateLength)
+              .sum();
+      return expectedBytes + (int) (reads.marginShare * (storedBytes - byteCount));
     }
 
     void cancel() {
@@ -457,6 +482,10 @@ final class ReplicaReader {
     private void verifyResponse(Envelope<ReadBlobsResponse> response) {
       if (response.message().getIsMoved()) {
         ranges.forEach(range -> outcomes.add(() -> moveRange(range)));
+        return;
+      }
+      if (response.message().getExceedsLimit()) {
+        outcomes.add(() -> reads.abortReads(new DenseBucketsException()));
         return;
       }
       ByteBuffer buffer = response.payload().getBuffer();

@@ -241,7 +241,17 @@ abstract sealed class TileRange {
     /** The least share that is expected, which bounds the error if readings lie on cell edges. */
     private static final double MIN_EXPECTED_SHARE = 1.0 / 4;
 
+    /** With this margin, a small job has memory for all of its buckets. */
+    private static final long MIN_MARGIN_BYTES = 256 << 10;
+
+    private static final int MARGIN_DIVISOR = 16;
+
     private final BucketFilter filter;
+
+    /** Returns how much a job reserves of the {@code unexpectedBytes} beyond its estimates. */
+    static long getMarginBytes(long unexpectedBytes) {
+      return Math.min(unexpectedBytes, MIN_MARGIN_BYTES + unexpectedBytes / MARGIN_DIVISOR);
+    }
 
     Buckets(TileReplicas tile, TileIndex index, int entry, BucketFilter filter) {
       super(tile, index, entry, entry + 1);

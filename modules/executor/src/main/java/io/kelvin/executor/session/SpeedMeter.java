@@ -23,6 +23,9 @@ public final class SpeedMeter {
   /** A smaller transfer measures latency, not bandwidth. */
   private static final long MIN_TRANSFER_BYTES = 128 << 10;
 
+  /** Starting a task costs about this many units, which is most of the time of a smaller scan. */
+  private static final double MIN_SCAN_COST_UNITS = 4e6;
+
   /** The byte fractions are mostly those of the last 200 tasks. */
   private static final double BYTE_DECAY_PER_TASK = 0.995;
 
@@ -43,7 +46,10 @@ public final class SpeedMeter {
   }
 
   public void recordTask(long queryId, double costPerReading, WorkStatsOrBuilder stats) {
-    scans.add(queryId, (double) stats.getReadingsScanned() * costPerReading, stats.getScanNanos());
+    double costUnits = (double) stats.getReadingsScanned() * costPerReading;
+    if (costUnits > 0) {
+      scans.add(queryId, Math.max(MIN_SCAN_COST_UNITS, costUnits), stats.getScanNanos());
+    }
     if (stats.getBytesRead() >= MIN_TRANSFER_BYTES) {
       storageReads.keepFastest(queryId, stats.getBytesRead(), stats.getReadNanos());
     }

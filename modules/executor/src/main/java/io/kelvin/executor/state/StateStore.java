@@ -234,7 +234,11 @@ public final class StateStore {
 
   private void startResizing() {
     diskCaller.resizeFilePeriodically(
-        () -> disk.computeCapacityBytes(SPACE_DIVISOR), table::setCapacityBytes);
+        () -> disk.computeCapacityBytes(SPACE_DIVISOR),
+        capacityBytes -> {
+          table.setCapacityBytes(capacityBytes);
+          return true;
+        });
   }
 
   private KelvinException createLostError() {

@@ -23,7 +23,7 @@ import java.util.Set;
 /** The chunks that one attempt at a task needs, and the memory that their scan takes. */
 final class TaskInput {
   /** An {@link OutgoingBlock} with its smallest buffer, and its fragment. */
-  private static final long OUTGOING_BLOCK_BYTES = 1280;
+  static final long OUTGOING_BLOCK_BYTES = 1280;
 
   /** A chunk of scattered points can reach millions of blocks, and this runs on the event loop. */
   private static final long MAX_VISITED_BLOCK_COUNT = 1 << 18;
@@ -47,6 +47,9 @@ final class TaskInput {
 
   /** The size for which the planner cuts a task whose rows have no bound. */
   private final long plannedContributionBytes;
+
+  /** What the contributions took in an earlier scan that exceeded its estimate, or 0. */
+  private final long measuredContributionBytes;
 
   private final Map<Integer, PartialRef> bindings = new HashMap<>();
   private final BitSet remoteBlocks = new BitSet();
@@ -74,6 +77,7 @@ final class TaskInput {
     members = new MemberFilter(run.session.request, run.command);
     task = run.command.getTask();
     plannedContributionBytes = run.session.resources.receivePool().getCapacityBytes();
+    measuredContributionBytes = run.getMeasuredContributionBytes();
     run.command.getBindingsList().forEach(binding -> bindings.put(binding.getSlice(), binding));
     isEverySliceLocal =
         // With footprints, the chunks' other slices can belong to other tasks.
@@ -145,7 +149,7 @@ final class TaskInput {
     return readingCount;
   }
 
-  /** Returns a bound on the memory for the contributions. */
+  /** Returns the memory for the contributions. {@link ContributionBudget} charges any excess. */
   long getContributionBytes() {
     boolean hasFootprints = layout.query().grid().hasFootprints();
     long blockCount =
@@ -158,7 +162,8 @@ final class TaskInput {
       outgoingBytes = plannedContributionBytes;
     }
     // A contribution is copied once, into its payload.
-    return 2 * outgoingBytes + blockCount * OUTGOING_BLOCK_BYTES;
+    return Math.max(
+        measuredContributionBytes, 2 * outgoingBytes + blockCount * OUTGOING_BLOCK_BYTES);
   }
 
   /**

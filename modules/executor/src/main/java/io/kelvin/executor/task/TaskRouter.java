@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class TaskRouter implements BatchSink, AutoCloseable {
   private final QuerySession session;
   private final RunTask command;
+  private final ContributionBudget budget;
   private final Map<Integer, PartialRef> bindings = new HashMap<>();
   private final Map<Integer, SlicePartial> localPartials = new HashMap<>();
   private final Map<Integer, Consumer<Batch>> routes = new HashMap<>();
@@ -32,13 +33,19 @@ final class TaskRouter implements BatchSink, AutoCloseable {
   private final BitSet touchedSlices = new BitSet();
   private final BitSet skippedSlices = new BitSet();
   private long outgoingRowBytes;
+  private long fragmentBytes;
   private int lastBlock = -1;
   private Consumer<Batch> lastRoute = TaskRouter::dropBatch;
 
   /** Readings for a local binding that is not in {@code writable} are duplicates. */
-  TaskRouter(QuerySession session, RunTask command, List<SlicePartial> writable) {
+  TaskRouter(
+      QuerySession session,
+      RunTask command,
+      List<SlicePartial> writable,
+      ContributionBudget budget) {
     this.session = session;
     this.command = command;
+    this.budget = budget;
     command.getBindingsList().forEach(binding -> bindings.put(binding.getSlice(), binding));
     command.getSkippedSlicesList().forEach(skippedSlices::set);
     writable.forEach(partial -> localPartials.put(partial.slice, partial));
@@ -64,7 +71,7 @@ final class TaskRouter implements BatchSink, AutoCloseable {
     return touchedSlices.get(slice);
   }
 
-  /** Returns one contribution per holder that has readings. */
+  /** Returns one contribution per holder that has readings; invalid if the budget is exceeded. */
   List<Contributions.Outgoing> createContributions() {
     Map<String, List<PartialRef>> byAddress = new TreeMap<>();
     for (PartialRef binding : command.getBindingsList()) {
@@ -93,8 +100,13 @@ final class TaskRouter implements BatchSink, AutoCloseable {
           outgoingBlocks
               .subMap(starts[partial.getSlice()], starts[partial.getSlice() + 1])
               .values()) {
+        int earlierBytes = fragments.getByteCount();
         block.writeTo(fragments, slice);
         block.close();
+        fragmentBytes += fragments.getByteCount() - earlierBytes;
+        if (!budget.tryCoverBytes(2 * fragmentBytes)) {
+          fragments = new Fragments();
+        }
       }
       slices.add(slice.build());
     }
@@ -126,7 +138,11 @@ final class TaskRouter implements BatchSink, AutoCloseable {
     }
     return batch -> {
       countOutgoingRows(batch.count);
-      outgoing.add(batch);
+      // A contribution is copied once, into its payload.
+      long blockBytes = outgoingBlocks.size() * TaskInput.OUTGOING_BLOCK_BYTES;
+      if (budget.tryCoverBytes(2 * outgoingRowBytes + blockBytes)) {
+        outgoing.add(batch);
+      }
     };
   }
 

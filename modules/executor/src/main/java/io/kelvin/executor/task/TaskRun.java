@@ -23,6 +23,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One attempt at a task: its claim on the partials, its contributions and its report. A {@link
@@ -64,6 +65,8 @@ public final class TaskRun implements TaskScheduler.Task<TaskRun> {
   private long deadlineMillis;
   private boolean mayShare;
   private long memoryDeadlineMillis = Long.MAX_VALUE;
+  private @Nullable ContributionBudget contributionBudget;
+  private long measuredContributionBytes;
 
   // Whether this task overlaps one of the first comparedCount tasks of comparedJob.
   private List<TaskRun> comparedJob = List.of();
@@ -121,6 +124,22 @@ public final class TaskRun implements TaskScheduler.Task<TaskRun> {
   public void reportRecall() {
     report.setIsRecalled(true);
     completion.complete(null);
+  }
+
+  /**
+   * Returns whether an earlier scan, whose contributions were dropped, may have changed partials.
+   */
+  public boolean hasBeenScanned() {
+    return measuredContributionBytes > 0;
+  }
+
+  long getMeasuredContributionBytes() {
+    return measuredContributionBytes;
+  }
+
+  /** {@link #finishAfter} releases {@code budget}. */
+  void setContributionBudget(ContributionBudget budget) {
+    contributionBudget = budget;
   }
 
   /** Is called when a job takes the task out of the queue. */
@@ -258,6 +277,10 @@ public final class TaskRun implements TaskScheduler.Task<TaskRun> {
     return scan.thenCompose(this::deliverContributions)
         .handle(
             (_, failure) -> {
+              if (contributionBudget != null) {
+                contributionBudget.releaseBytes();
+                contributionBudget = null;
+              }
               if (failure == null) {
                 completion.complete(null);
               } else {
@@ -272,8 +295,12 @@ public final class TaskRun implements TaskScheduler.Task<TaskRun> {
       Arrays.stream(unreadable.blobIds).forEach(report::addUnreadableBlobIds);
       Arrays.stream(unreadable.damagedBlobIds).forEach(report::addDamagedBlobIds);
       completion.complete(null);
+    } else if (failure.getCause() instanceof ContributionBudget.ExceededException exceeded) {
+      measuredContributionBytes = exceeded.neededBytes;
+      reportLocalSlices();
+      enqueue(false);
     } else if (failure.getCause() instanceof MultipartScan.MemoryUnavailableException unavailable) {
-      if (command.getExceedsBuffers()) {
+      if (command.getExceedsBuffers() && !hasBeenScanned()) {
         report.setNeedsFewerBindings(true);
         completion.complete(null);
       } else {
@@ -323,15 +350,19 @@ public final class TaskRun implements TaskScheduler.Task<TaskRun> {
     report.addAllUntouchedSlices(scan.untouchedSlices());
     scan.untouchedSlices()
         .forEach(slice -> session.partials.recordUntouched(slice, command.getTask()));
+    reportLocalSlices();
+    long sendStartNanos = resources.getNanos();
+    return CompletableFuture.allOf(
+            scan.contributions().stream().map(this::deliver).toArray(CompletableFuture[]::new))
+        .thenRun(() -> stats.setShuffleNanos(resources.getNanos() - sendStartNanos));
+  }
+
+  private void reportLocalSlices() {
     for (PartialRef binding : command.getBindingsList()) {
       if (binding.getAddress().isEmpty()) {
         report.addAppliedSlices(binding.getSlice());
       }
     }
-    long sendStartNanos = resources.getNanos();
-    return CompletableFuture.allOf(
-            scan.contributions().stream().map(this::deliver).toArray(CompletableFuture[]::new))
-        .thenRun(() -> stats.setShuffleNanos(resources.getNanos() - sendStartNanos));
   }
 
   private CompletableFuture<?> deliver(Contributions.Outgoing outgoing) {

@@ -25,6 +25,7 @@ final class TaskScan implements BatchSink {
   final TaskInput input;
 
   private final List<SlicePartial> writable;
+  private final ContributionBudget budget;
   private final TaskRouter router;
   private final CompletableFuture<Outcome> completion = new CompletableFuture<>();
 
@@ -37,7 +38,9 @@ final class TaskScan implements BatchSink {
     this.run = run;
     this.input = input;
     this.writable = writable;
-    router = new TaskRouter(run.session, run.command, writable);
+    budget = new ContributionBudget(run.session.partials.getAccount(), input::getContributionBytes);
+    run.setContributionBudget(budget);
+    router = new TaskRouter(run.session, run.command, writable, budget);
   }
 
   CompletableFuture<Outcome> getOutcome() {
@@ -104,6 +107,9 @@ final class TaskScan implements BatchSink {
     run.session.partials.endWrite(run.command.getTask(), writable, cause);
     if (cause != null) {
       completion.completeExceptionally(cause);
+    } else if (budget.isExceeded()) {
+      outcome = null;
+      completion.completeExceptionally(budget.createExceededError());
     } else {
       run.stats.setReadingsScanned(input.getReadingCount()).setReadingsShared(sharedReadingCount);
       completion.complete(Objects.requireNonNull(outcome));

@@ -5,12 +5,14 @@ import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.kelvin.fakes.Allocations;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class ExtentTableTest {
   private static final int MEMORY_BYTES = 1 << 20;
   private static final int CAPACITY_BYTES = 10_000;
+  private static final int LARGE_EXTENT_COUNT = 20_000;
 
   private final ExtentTable table = new ExtentTable(MEMORY_BYTES);
 
@@ -66,6 +68,45 @@ class ExtentTableTest {
       table.admitRange(blobId, 0, 1 << 20, 1, false);
     }
     assertTrue(table.getMemoryBytes() <= MEMORY_BYTES);
+  }
+
+  @Test
+  void largeTableShrinksInBoundedSteps() {
+    ExtentTable large = createFullTable();
+    long fullBytes = large.getMemoryBytes();
+    int stepCount = 1;
+    for (; !large.setCapacityBytes(LARGE_EXTENT_COUNT * 10 / 2); stepCount++) {
+      assertNull(large.admitRange(-1, 0, 10, 100, true));
+    }
+    assertTrue(stepCount >= LARGE_EXTENT_COUNT / 2048, "stepCount is " + stepCount);
+    assertTrue(large.getMemoryBytes() < fullBytes);
+    for (int blobId = 0; blobId < LARGE_EXTENT_COUNT; blobId++) {
+      assertEquals(blobId < LARGE_EXTENT_COUNT / 2, large.findExtent(blobId, 0, 10) != null);
+    }
+    assertNotNull(large.admitRange(-1, 0, 10, 100, true));
+  }
+
+  @Test
+  void clearVisitsNoExtent() {
+    createFullTable().clear();
+    ExtentTable large = createFullTable();
+    Extent earlier = large.findExtent(0, 0, 10);
+    large.acquireExtent(earlier, 10);
+    long allocatedBytes = Allocations.measureBytes(large::clear);
+    assertTrue(allocatedBytes < LARGE_EXTENT_COUNT, "allocatedBytes is " + allocatedBytes);
+
+    large.releaseExtent(earlier, true);
+    assertNull(large.findExtent(0, 0, 10));
+    assertNotNull(large.admitRange(0, 0, LARGE_EXTENT_COUNT * 10, 1, false));
+  }
+
+  private static ExtentTable createFullTable() {
+    ExtentTable large = new ExtentTable(16 << 20);
+    large.setCapacityBytes(LARGE_EXTENT_COUNT * 10);
+    for (int blobId = 0; blobId < LARGE_EXTENT_COUNT; blobId++) {
+      large.releaseExtent(large.admitRange(blobId, 0, 10, 1, false), false);
+    }
+    return large;
   }
 
   @Test

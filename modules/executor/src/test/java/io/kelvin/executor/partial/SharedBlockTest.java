@@ -18,6 +18,7 @@ import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -101,6 +102,28 @@ class SharedBlockTest {
     block.close();
     account.close();
     assertEquals(0, pool.getReservedBytes());
+  }
+
+  @Test
+  void spillRecordsAStepForEachPiece() {
+    QueryLayout medianLayout = TestLayouts.createLayout("{\"op\": \"median\", \"value\": \"1.5\"}");
+    AtomicInteger stepCount = new AtomicInteger();
+    AccumulatorPool pool = new AccumulatorPool(1 << 20, directory, stepCount::incrementAndGet);
+    PartialTable table = new PartialTable(medianLayout, pool.openAccount(1 << 19, 1 << 18));
+    SharedBlock block = table.findPartial(0, 1).getOrCreateBlock(0);
+    Batch batch = new Batch(1);
+    batch.count = Batch.CAPACITY;
+    Arrays.setAll(batch.cells, index -> index % TestLayouts.CELLS_PER_BLOCK);
+    Arrays.fill(batch.getValues(0), 1.5);
+    for (int index = 0; index < 500; index++) {
+      block.update(partial -> partial.add(batch));
+    }
+    stepCount.set(0);
+    block.spillStripes();
+
+    int pieceCount = block.getSpilledPieces().size();
+    assertTrue(pieceCount > 10, "pieceCount is " + pieceCount);
+    assertEquals(pieceCount, stepCount.get());
   }
 
   /** Adds one reading to each cell per batch, and returns the number of batches. */

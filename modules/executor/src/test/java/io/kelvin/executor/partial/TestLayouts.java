@@ -6,17 +6,22 @@ import io.kelvin.protocol.proto.QuerySpec;
 import java.util.List;
 
 /** Creates the layout of a query that counts readings in 4 slices of one block each. */
-final class TestLayouts {
+public final class TestLayouts {
   static final int CELLS_PER_BLOCK = 64;
 
   private TestLayouts() {}
 
   static QueryLayout createCountLayout() {
+    return createLayout("{\"op\": \"count\"}");
+  }
+
+  public static QueryLayout createLayout(String aggregateJson) {
     String queryJson =
         """
         {"dataset": "swath", "bbox": [0, 0, 16, 16], "grid": {"width": 16, "height": 16},
-         "aggregates": {"total": {"op": "count"}}}
-        """;
+         "aggregates": {"total": %s}}
+        """
+            .formatted(aggregateJson);
     return QueryLayout.create(
         OpenQueryRequest.newBuilder()
             .setSpec(QuerySpec.newBuilder().setQueryJson(queryJson).setDatasetReadingCount(1 << 30))

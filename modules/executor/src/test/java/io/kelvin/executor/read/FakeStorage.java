@@ -53,6 +53,9 @@ public final class FakeStorage {
   public int indexReadCount;
   int verifyCount;
 
+  /** A node of release 0.6.0 ignores {@code max_selected_bytes}. */
+  boolean obeysLimits = true;
+
   /** If not 0, each file has the header of another blob. */
   long headerIdOffset;
 
@@ -137,7 +140,25 @@ public final class FakeStorage {
     return (long) freeMillis - clock.getMillis();
   }
 
+  private boolean exceedsLimit(ReadBlobsRequest request) {
+    int byteCount = request.getLengthsList().stream().mapToInt(length -> length).sum();
+    return obeysLimits
+        && request.getMaxSelectedBytes() > 0
+        && createResponse(ReadBlobsResponse.newBuilder(), request, byteCount)
+                .message()
+                .getSelectedLengthsList()
+                .stream()
+                .mapToInt(Integer::intValue)
+                .sum()
+            > request.getMaxSelectedBytes();
+  }
+
   private CompletableFuture<Envelope<ReadBlobsResponse>> read(ReadBlobsRequest request) {
+    if (exceedsLimit(request)) {
+      callersByRequest.remove(request);
+      return CompletableFuture.completedFuture(
+          Envelope.of(disk.describeLoad().setExceedsLimit(true).build()));
+    }
     int byteCount = request.getLengthsList().stream().mapToInt(length -> length).sum();
     CompletableFuture<Boolean> end = new CompletableFuture<>();
     CompletableFuture<Envelope<ReadBlobsResponse>> moved = new CompletableFuture<>();

@@ -14,7 +14,6 @@ import io.kelvin.executor.cache.LocalCacheFile;
 import io.kelvin.executor.peer.Peers;
 import io.kelvin.fakes.FakeLoop;
 import io.kelvin.fakes.FakeNetwork;
-import io.kelvin.fakes.KnownBugs;
 import io.kelvin.format.TileIndex;
 import io.kelvin.protocol.BlobMethods;
 import io.kelvin.protocol.proto.ReadBlobsRequest;
@@ -73,6 +72,8 @@ class ReplicaReaderTest {
 
   @Test
   void bucketsFarOverTheirEstimateEndTheReads() {
+    fast.obeysLimits = false;
+    slow.obeysLimits = false;
     // The term has every bucket, and a selectivity near 0.
     reader.lonFilter = new BucketFilter(List.of(new BucketFilter.Term(0, 0, 1)));
     CompletableFuture<?> read = readColumns(20);
@@ -87,10 +88,10 @@ class ReplicaReaderTest {
     reader.lonFilter = new BucketFilter(List.of(new BucketFilter.Term(0, 0, 1)));
     CompletableFuture<?> read = readColumns(20);
     clock.runUntil(read::isDone, 60_000);
+    assertInstanceOf(DenseBucketsException.class, read.exceptionNow());
     long servedBytes = fast.servedBytes + slow.servedBytes;
-    KnownBugs.expectFailure(
-        "K853",
-        servedBytes > reader.reservedBytes,
+    assertTrue(
+        servedBytes <= reader.reservedBytes,
         "a job that reserved %d bytes received %d".formatted(reader.reservedBytes, servedBytes));
   }
 

@@ -33,6 +33,15 @@ class SpeedMeterTest {
   }
 
   @Test
+  void tinyScanCountsAsTheFixedCostOfATask() {
+    meter.recordTask(
+        1, 100, WorkStats.newBuilder().setReadingsScanned(1_024).setScanNanos(30_000_000));
+    assertEquals(7.5, meter.getSpeed().getNanosPerCostUnit(), 1e-9);
+    recordTask(2, 1);
+    assertEquals(0.1, meter.getSpeed().getNanosPerCostUnit(), 1e-9);
+  }
+
+  @Test
   void followsALastingSlowdown() {
     for (int query = 0; query < 64; query++) {
       recordTask(query, query < 32 ? 1 : 4);

@@ -274,7 +274,8 @@ class ScanJobTest {
             / run.session.layout.accumulator().getRowBytes()
             / batch.count;
     RunTask oneChunk = run.command.toBuilder().clearChunkCounts().addChunkCounts(1).build();
-    try (TaskRouter router = new TaskRouter(run.session, oneChunk, List.of())) {
+    ContributionBudget budget = new ContributionBudget(run.session.partials.getAccount(), () -> 0);
+    try (TaskRouter router = new TaskRouter(run.session, oneChunk, List.of(), budget)) {
       for (long index = 0; index < batchCount; index++) {
         router.accept(0, batch);
       }
