@@ -11,6 +11,7 @@ One file per design decision, with every option, its numbers and the wrong guess
 - [Polygon masks](polygon-masks.md)
 - [Exact sums and variances](exact-sums.md)
 - [Exact percentiles in bounded memory](percentiles.md)
+- [Leads on queries, and their outcomes](query-leads.md)
 
 ## Scans and accumulators
 

@@ -200,6 +200,7 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
       case ASSIGN_DRIVER -> result.setQuery(queries.assignDriver(command.getAssignDriver()));
       case CHECKPOINT_QUERY ->
           result.setQuery(queries.checkpointQuery(command.getCheckpointQuery()));
+      case RECORD_QUERY_INCIDENTS -> queries.recordIncidents(command.getRecordQueryIncidents());
       case STAGE_SLICES -> queries.stageSlices(command.getStageSlices());
       case FINISH_QUERY ->
           result.setQuery(queries.finishQuery(command.getFinishQuery(), time, runningTime));

@@ -11,6 +11,7 @@ import io.kelvin.protocol.proto.PlanShape;
 import io.kelvin.protocol.proto.QueryPhase;
 import io.kelvin.protocol.proto.QueryRecord;
 import io.kelvin.protocol.proto.QuerySpec;
+import io.kelvin.protocol.proto.RecordQueryIncidents;
 import io.kelvin.protocol.proto.SliceResult;
 import io.kelvin.protocol.proto.StageSlices;
 import java.nio.ByteBuffer;
@@ -208,6 +209,13 @@ final class QueryTable {
     return putSlices(query, command.getShape(), slices.values());
   }
 
+  void recordIncidents(RecordQueryIncidents command) {
+    QueryRecord query = getQuery(command.getQueryId());
+    if (isActive(query)) {
+      putQuery(query.toBuilder().setIncidents(command.getIncidents()).build());
+    }
+  }
+
   QueryRecord finishQuery(FinishQueryRequest command, long timeMillis, long runningTimeMillis) {
     QueryRecord query = getQuery(command.getQueryId());
     checkEpoch(query, command.getEpoch(), query.getPhase() != QueryPhase.QUERY_PHASE_CANCELLED);
@@ -221,6 +229,7 @@ final class QueryTable {
             .setStrategy(command.getStrategy())
             .setStatsJson(command.getStatsJson())
             .setPlanJson(command.getPlanJson())
+            .clearIncidents()
             .clearStagedSlices()
             .clearSlices();
     if (command.hasShape()) {
@@ -249,6 +258,7 @@ final class QueryTable {
       return putQuery(
           query.toBuilder()
               .setPhase(QueryPhase.QUERY_PHASE_CANCELLED)
+              .clearIncidents()
               .clearStagedSlices()
               .setEndTimeMillis(timeMillis)
               .setEndRunningTimeMillis(runningTimeMillis)

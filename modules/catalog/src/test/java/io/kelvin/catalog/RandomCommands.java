@@ -27,9 +27,11 @@ import io.kelvin.protocol.proto.NodeInfo;
 import io.kelvin.protocol.proto.NodeRole;
 import io.kelvin.protocol.proto.PlanShape;
 import io.kelvin.protocol.proto.PutUser;
+import io.kelvin.protocol.proto.QueryIncidents;
 import io.kelvin.protocol.proto.QueryRecord;
 import io.kelvin.protocol.proto.RaiseFeatureLevel;
 import io.kelvin.protocol.proto.RecordCompactionStep;
+import io.kelvin.protocol.proto.RecordQueryIncidents;
 import io.kelvin.protocol.proto.RecordSources;
 import io.kelvin.protocol.proto.RegisterNode;
 import io.kelvin.protocol.proto.ReleaseFiles;
@@ -228,6 +230,11 @@ final class RandomCommands {
       case ASSIGN_RECOMPUTATION -> command.setAssignRecomputation(createAssignment(query));
       case CHECKPOINT_QUERY -> command.setCheckpointQuery(drawCheckpoint(query));
       case FINISH_RECOMPUTATION -> command.setFinishRecomputation(drawCheckpoint(query));
+      case RECORD_QUERY_INCIDENTS ->
+          command.setRecordQueryIncidents(
+              RecordQueryIncidents.newBuilder()
+                  .setQueryId(queryId)
+                  .setIncidents(QueryIncidents.newBuilder().setIncidentCount(random.nextInt(8))));
       case STAGE_SLICES ->
           command.setStageSlices(
               StageSlices.newBuilder()

@@ -108,6 +108,9 @@ final class FakeNode {
   /** The drivers of this node report that it cannot hold their plans. */
   boolean needsLargerNode;
 
+  /** The drivers of this node report that they wait for their plans' memory. */
+  boolean arePlansQueued;
+
   boolean areDriversStalled;
   boolean hasDiskFault;
   boolean hasCertificateFault;
@@ -348,6 +351,7 @@ final class FakeNode {
               .setQueryId(queryId)
               .setEpoch(driver.getEpoch())
               .setNeedsLargerNode(needsLargerNode)
+              .setPlanQueuePosition(arePlansQueued ? 1 : 0)
               .build());
     }
     cluster.loop.schedule(400, () -> sendReports(driver));

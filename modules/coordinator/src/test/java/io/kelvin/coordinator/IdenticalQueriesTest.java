@@ -11,6 +11,7 @@ import io.kelvin.protocol.QueryIds;
 import io.kelvin.protocol.proto.AwaitIdenticalQueryRequest;
 import io.kelvin.protocol.proto.AwaitIdenticalQueryResponse;
 import io.kelvin.protocol.proto.FinishQueryRequest;
+import io.kelvin.protocol.proto.ReportProgressRequest;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -78,6 +79,17 @@ class IdenticalQueriesTest {
     cluster.loop.runFor(10);
     assertFalse(isWaiting(foreign));
     assertWaitsFor(own, first);
+  }
+
+  @Test
+  void queryDoesNotInheritAnotherUsersWaitForPlanMemory() {
+    TestQuery foreign = TestQuery.submit(cluster, "bo");
+    assertWaitsFor(foreign, first);
+    first.getDriverNode().areDriversStalled = true;
+    ReportProgressRequest.Builder report =
+        ReportProgressRequest.newBuilder().setQueryId(first.id).setEpoch(1).setPlanQueuePosition(3);
+    cluster.await(cluster.callLeader(LeaderMethods.REPORT_PROGRESS, report.build()));
+    assertFalse(isWaiting(foreign));
   }
 
   @Test

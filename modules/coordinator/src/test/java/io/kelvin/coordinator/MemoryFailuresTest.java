@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import io.kelvin.protocol.LeaderMethods;
 import io.kelvin.protocol.proto.ReportProgressRequest;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -86,6 +87,22 @@ class MemoryFailuresTest {
     cluster.loop.runFor(20_000);
     assertFalse(query.getRecord().getIsReleased());
     assertFalse(query.getStatus().isRecomputing());
+  }
+
+  @Test
+  void verdictDuringTheReplacementOfTheDriverEndsTheQuery() {
+    executors.forEach(node -> node.reservations.put(query.id, 1L));
+    cluster.loop.runFor(1_000);
+    cluster.raft.commitDelayMillis = () -> 500;
+    AtomicBoolean isReplacing = new AtomicBoolean();
+    cluster.raft.addSubmitListener(command -> isReplacing.set(command.hasAssignDriver()));
+    query.getDriverNode().areDriversStalled = true;
+    cluster.loop.runUntil(isReplacing::get, 5_000);
+    for (FakeNode node : executors) {
+      cluster.await(cluster.callLeader(LeaderMethods.REPORT_OUT_OF_MEMORY, node.getInfo()));
+    }
+    cluster.loop.runFor(2_000);
+    assertEquals("refused", query.getRecord().getErrorCode());
   }
 
   private void exitAfterUncaughtError(FakeNode node) {

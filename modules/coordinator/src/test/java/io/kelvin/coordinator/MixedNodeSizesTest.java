@@ -3,12 +3,17 @@ package io.kelvin.coordinator;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.kelvin.fakes.KnownBugs;
+import io.kelvin.core.ErrorCode;
 import io.kelvin.protocol.LeaderMethods;
+import io.kelvin.protocol.proto.Command;
 import io.kelvin.protocol.proto.NodeInfo;
 import io.kelvin.protocol.proto.RecoverSliceRequest;
+import io.kelvin.protocol.proto.RecoverSliceResponse;
 import io.kelvin.protocol.proto.ReserveMemoryRequest;
+import io.kelvin.protocol.proto.Retention;
+import io.kelvin.protocol.proto.RetentionPeriod;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -31,6 +36,8 @@ class MixedNodeSizesTest {
 
   @Test
   void driverReturnsToTheLargeNodeAfterEachRestart() {
+    // A query that was being planned at each crash would be a suspect; see CrashSuspectsTest.
+    cluster.computeNodes.forEach(node -> node.arePlansQueued = true);
     smallNodes.forEach(node -> node.needsLargerNode = true);
     for (int restartCount = 0; restartCount < 12; restartCount++) {
       largeNode.kill();
@@ -75,16 +82,29 @@ class MixedNodeSizesTest {
     smallNodes.forEach(node -> node.needsLargerNode = true);
     cluster.await(cluster.getLeader().membership().setDraining(cluster.getMember(largeNode), true));
     holder.kill();
-    boolean isRefused = false;
-    for (int requestCount = 0; requestCount < 100 && !isRefused; requestCount++) {
-      var reply = cluster.callLeader(LeaderMethods.RECOVER_SLICE, request);
-      cluster.loop.runFor(1_000);
-      isRefused = reply.isCompletedExceptionally();
-    }
-    KnownBugs.expectFailure(
-        "K854",
-        !isRefused && query.getStatus().waitReason().contains(largeNode.id),
-        "a reader still waits for a draining node after 100 s, shortly before its result expires");
+    cluster.await(
+        cluster
+            .getLeader()
+            .term()
+            .submit(
+                Command.newBuilder()
+                    .setUpdateRetention(
+                        Retention.newBuilder()
+                            .setResults(RetentionPeriod.newBuilder().setMillis(3_600_000)))));
+    long startMillis = cluster.loop.getMillis();
+    CompletableFuture<RecoverSliceResponse> reply;
+    do {
+      reply = cluster.callLeader(LeaderMethods.RECOVER_SLICE, request);
+      cluster.loop.runFor(1_100);
+    } while (!reply.isCompletedExceptionally() && cluster.loop.getMillis() < startMillis + 700_000);
+    String message = cluster.awaitFailure(ErrorCode.DATA_UNAVAILABLE, reply);
+    assertTrue(message.contains(largeNode.id), message);
+    assertTrue(cluster.loop.getMillis() > startMillis + 600_000);
+
+    cluster.await(
+        cluster.getLeader().membership().setDraining(cluster.getMember(largeNode), false));
+    cluster.await(cluster.callLeader(LeaderMethods.RECOVER_SLICE, request));
+    cluster.loop.runUntil(() -> largeNode.drivers.containsKey(query.id), 30_000);
   }
 
   @Test

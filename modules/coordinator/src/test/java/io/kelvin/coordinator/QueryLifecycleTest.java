@@ -14,7 +14,6 @@ import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.core.Query;
 import io.kelvin.core.QueryParser;
-import io.kelvin.fakes.KnownBugs;
 import io.kelvin.protocol.LeaderMethods;
 import io.kelvin.protocol.proto.BlobCopy;
 import io.kelvin.protocol.proto.BlobId;
@@ -270,6 +269,8 @@ class QueryLifecycleTest {
 
   @Test
   void queryOutlivesAnyNumberOfCrashedDrivers() {
+    // A query that was being planned at each crash would be a suspect; see CrashSuspectsTest.
+    cluster.computeNodes.forEach(node -> node.arePlansQueued = true);
     for (int crashCount = 0; crashCount < 30; crashCount++) {
       FakeNode driver = query.getDriverNode();
       driver.kill();
@@ -320,15 +321,6 @@ class QueryLifecycleTest {
   void queryOutlives99StalledDriversThatAdvanceBelowItsGreatestProgress() {
     assertEquals(100, countStalledDriversUntilFailure(0.1, 0.2));
     assertTrue(query.getRecord().getErrorMessage().contains("below the query's greatest progress"));
-  }
-
-  @Test
-  void queryOutlivesAnyNumberOfStalledDriversThatAdvance() {
-    int driverCount = countStalledDriversUntilFailure(0.1, 0.2);
-    KnownBugs.expectFailure(
-        "K854",
-        !query.getRecord().getErrorCode().isEmpty(),
-        "the query failed after " + driverCount + " stalled drivers");
   }
 
   @Test

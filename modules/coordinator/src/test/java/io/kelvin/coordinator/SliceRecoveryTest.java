@@ -13,6 +13,7 @@ import io.kelvin.protocol.proto.RecoverSliceResponse;
 import io.kelvin.protocol.proto.SliceResult;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -157,6 +158,22 @@ class SliceRecoveryTest {
 
     cluster.await(cluster.uploadTile(cluster.createUpload("lost", "01")));
     assertTrue(pollLeader(firstPoll).hasLostResult());
+    assertTrue(cluster.getLeader().queries().getRecovery().isRecomputing(query.id));
+  }
+
+  @Test
+  void errorOfThePreviousLeadersDriverDoesNotEndTheNextRecomputation() {
+    cluster.electLeader(1);
+    cluster.loop.runFor(1_000);
+    cluster.raft.commitDelayMillis = () -> 200;
+    CompletableFuture<RecoverSliceResponse> poll =
+        cluster.callLeader(LeaderMethods.RECOVER_SLICE, firstPoll);
+    cluster.loop.runFor(50);
+    assertEquals(RECOMPUTATION_EPOCH, query.getRecord().getEpoch());
+    CompletableFuture<?> earlierEnd = query.fail(ErrorCode.CONFLICT);
+
+    assertTrue(cluster.await(poll).hasLostResult());
+    cluster.awaitFailure(ErrorCode.FENCED, earlierEnd);
     assertTrue(cluster.getLeader().queries().getRecovery().isRecomputing(query.id));
   }
 

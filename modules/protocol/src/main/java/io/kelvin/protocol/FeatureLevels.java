@@ -72,6 +72,9 @@ public final class FeatureLevels {
   /** Every node obeys the {@code dry_run} of an upload. */
   public static final int DRY_RUN_UPLOADS = 6;
 
+  /** Query records have the incidents of compute nodes that the query may have caused. */
+  public static final int QUERY_INCIDENTS = 7;
+
   /** A deletion ends any number of tiles at one version. */
   public static final int ATOMIC_DELETIONS = 7;
 

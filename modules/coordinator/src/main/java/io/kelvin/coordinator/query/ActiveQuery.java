@@ -4,6 +4,7 @@ import io.kelvin.catalog.Catalog;
 import io.kelvin.coordinator.admission.Admission;
 import io.kelvin.coordinator.term.LayoutPins;
 import io.kelvin.coordinator.term.LeaderTerm;
+import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.FeatureLevels;
 import io.kelvin.protocol.QueryIds;
 import io.kelvin.protocol.QuerySpecs;
@@ -110,7 +111,7 @@ final class ActiveQuery {
   @Nullable CompletableFuture<Void> finishCommit;
 
   boolean isCheckpointing;
-  private double greatestProgress;
+  double greatestProgress;
 
   /** The epoch of the last report that had a plan, and hence a value for {@link #progress}. */
   private int progressEpoch;
@@ -118,8 +119,19 @@ final class ActiveQuery {
   /** Since when the nodes chosen for the driver have been unreachable, or -1 after a report. */
   long unreachableSinceMillis = -1;
 
+  /** The present driver has not reported since a suspension, which may have stopped it. */
+  boolean mayBeStopped;
+
+  /**
+   * {@link DriverTextBudget} has no room yet for the present driver, which has not been started.
+   */
+  boolean isStartDeferred;
+
   /** A command that changes the epoch is in flight. */
   boolean isReplacingDriver;
+
+  /** The error with which the query is to end once that command has completed. */
+  @Nullable KelvinException pendingError;
 
   /** A command that ends the query is in flight. */
   boolean isEnding;
@@ -206,6 +218,11 @@ final class ActiveQuery {
     return QueryIds.format(getId());
   }
 
+  /** Returns whether the present driver's last report had a plan. */
+  boolean hasPlan() {
+    return progressEpoch == epoch;
+  }
+
   boolean isRecomputing() {
     return !isRecoveryFailing && (isRecomputation || !slices.getLostSlices().isEmpty());
   }
@@ -217,9 +234,10 @@ final class ActiveQuery {
         (earlier, _) -> new MemoryFailures.Presence(earlier.firstMillis(), nowMillis));
   }
 
-  void applyReport(ReportProgressRequest report) {
+  void applyReport(ReportProgressRequest report, long nowMillis) {
     planQueuePosition = report.getPlanQueuePosition();
     unreachableSinceMillis = -1;
+    mayBeStopped = false;
     long previousSequence = slices.getLastSequence();
     if (report.hasShape()) {
       slices.setShape(report.getShape());
@@ -239,7 +257,7 @@ final class ActiveQuery {
     progress = Double.isFinite(report.getProgress()) ? Math.clamp(report.getProgress(), 0, 1) : 0;
     if (progress > greatestProgress) {
       greatestProgress = progress;
-      crashes.recordProgress();
+      crashes.recordProgress(nowMillis);
       clearFailedDrivers();
     } else if (progressEpoch == epoch && progress > previousProgress) {
       // A new driver repeats the work that was lost, so it advances below greatestProgress.
@@ -252,7 +270,7 @@ final class ActiveQuery {
     planJson = report.getPlanJson().isEmpty() ? planJson : report.getPlanJson();
     if (slices.getLastSequence() != previousSequence) {
       if (report.getFinishedSlicesCount() > 0) {
-        crashes.recordProgress();
+        crashes.recordFinishedSlice();
         clearFailedDrivers();
       }
       wakeWatchers(sliceWatchers);

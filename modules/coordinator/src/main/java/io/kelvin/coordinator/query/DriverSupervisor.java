@@ -26,6 +26,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,6 +62,7 @@ final class DriverSupervisor {
   private final Membership membership;
   private final Admission admission;
   private final Collection<ActiveQuery> queries;
+  private final Consumer<ActiveQuery> stallHandler;
   private final BiConsumer<ActiveQuery, KelvinException> failureHandler;
 
   /** When a driver last failed on each node; such a node is avoided until its next heartbeat. */
@@ -72,6 +74,7 @@ final class DriverSupervisor {
 
   /**
    * @param queries a live view of the queries that have not ended
+   * @param stallHandler suspends or ends a query whose drivers' nodes have stalled too often
    * @param failureHandler ends a query for which no driver can run
    */
   DriverSupervisor(
@@ -79,11 +82,13 @@ final class DriverSupervisor {
       Membership membership,
       Admission admission,
       Collection<ActiveQuery> queries,
+      Consumer<ActiveQuery> stallHandler,
       BiConsumer<ActiveQuery, KelvinException> failureHandler) {
     this.term = term;
     this.membership = membership;
     this.admission = admission;
     this.queries = queries;
+    this.stallHandler = stallHandler;
     this.failureHandler = failureHandler;
   }
 
@@ -138,16 +143,51 @@ final class DriverSupervisor {
         code, "no compute node is available; " + membership.describeUnavailableNodes(false));
   }
 
-  /** Sends the committed epoch to its process. If that is lost, the driver's silence shows it. */
+  /** Starts the committed epoch's driver, once its node has memory for the query's text. */
   void startDriver(ActiveQuery query, String silentNodeId) {
     pendingChoices.stream()
         .filter(choice -> choice.nodeId().equals(query.driver.getNodeId()))
         .findFirst()
         .ifPresent(pendingChoices::remove);
     Node node = findDriverNode(query);
-    if (node == null) {
+    query.isStartDeferred =
+        node != null
+            && DriverTextBudget.isLimited(query)
+            && !new DriverTextBudget(queries, query).tryAddQuery(query, node);
+    if (query.isStartDeferred) {
+      query.waitReason = "waiting for memory for its text on node " + query.driver.getNodeId();
+    } else if (node != null) {
+      sendStart(query, node, silentNodeId);
+    }
+  }
+
+  private void startDeferredDrivers() {
+    List<ActiveQuery> deferred =
+        queries.stream()
+            .filter(
+                query ->
+                    query.isStartDeferred
+                        && query.pendingError == null
+                        && !query.crashes.isSuspended())
+            .toList();
+    if (deferred.isEmpty()) {
       return;
     }
+    DriverTextBudget budget = new DriverTextBudget(queries, null);
+    for (ActiveQuery query : deferred) {
+      query.lastReportMillis = membership.getDetector().getObservedMillis();
+      query.driverStartMillis = query.lastReportMillis;
+      Node node = findDriverNode(query);
+      if (node != null && !query.isEnding && budget.tryAddQuery(query, node)) {
+        query.isStartDeferred = false;
+        query.waitReason = "";
+        sendStart(query, node, "");
+      }
+    }
+  }
+
+  /** Sends the committed epoch to its process. If that is lost, the driver's silence shows it. */
+  private void sendStart(ActiveQuery query, Node node, String silentNodeId) {
     int epoch = query.epoch;
     StartDriverRequest.Builder request =
         StartDriverRequest.newBuilder()
@@ -234,7 +274,18 @@ final class DriverSupervisor {
 
   void checkDrivers() {
     FailureDetector detector = membership.getDetector();
+    startDeferredDrivers();
     for (ActiveQuery query : List.copyOf(queries)) {
+      if (query.pendingError != null) {
+        failureHandler.accept(query, query.pendingError);
+        continue;
+      }
+      if (query.crashes.isSuspended()) {
+        // A new driver would plan the query, which may be what ends its nodes.
+        query.mayBeStopped = true;
+        query.withoutDriverSinceMillis = -1;
+        continue;
+      }
       // Each failure lengthens the timeout, in case the query itself stalls its drivers.
       long timeoutMillis =
           (isNodeSilent(query) ? SILENT_NODE_TIMEOUT_MILLIS : SILENCE_TIMEOUT_MILLIS)
@@ -375,29 +426,13 @@ final class DriverSupervisor {
       return;
     }
     query.withoutDriverSinceMillis = -1;
-    if (isCounted) {
-      query.failedDrivers.add(new FailedDriver(query.driver, term.getMillis()));
-    }
-    List<String> failedNodeIds =
-        query.failedDrivers.stream()
-            .skip(query.failureCountAtLastAdvance)
-            .filter(this::hasProcessSurvived)
-            .map(FailedDriver::getNodeId)
-            .toList();
-    if (failedNodeIds.size() >= MAX_FAILED_DRIVER_COUNT) {
-      String message =
-          "the query's driver failed on the live nodes %s without any progress; the last one because %s"
-              .formatted(failedNodeIds, reason);
-      failureHandler.accept(query, new KelvinException(ErrorCode.INSUFFICIENT_NODES, message));
-      return;
-    }
-    if (query.failedDrivers.stream().filter(this::hasProcessSurvived).count()
-        >= MAX_ADVANCING_FAILED_DRIVER_COUNT) {
-      String message =
-          "%d drivers failed on live nodes below the query's greatest progress; the last one because %s"
-              .formatted(MAX_ADVANCING_FAILED_DRIVER_COUNT, reason);
-      failureHandler.accept(query, new KelvinException(ErrorCode.INSUFFICIENT_NODES, message));
-      return;
+    if (!query.mayBeStopped) {
+      if (isCounted) {
+        query.failedDrivers.add(new FailedDriver(query.driver, term.getMillis()));
+      }
+      if (enforceFailureLimits(query, reason)) {
+        return;
+      }
     }
     LOG.warn(
         "query {}: moving the driver from node {} to node {}, because {}",
@@ -406,6 +441,35 @@ final class DriverSupervisor {
         node.getId(),
         reason);
     assignDriver(query, node.toCopy());
+  }
+
+  /** Fails or suspends the query, and returns true, if too many drivers failed on live nodes. */
+  private boolean enforceFailureLimits(ActiveQuery query, String reason) {
+    List<String> failedNodeIds =
+        query.failedDrivers.stream()
+            .skip(query.failureCountAtLastAdvance)
+            .filter(this::hasProcessSurvived)
+            .map(FailedDriver::getNodeId)
+            .toList();
+    String message;
+    if (failedNodeIds.size() >= MAX_FAILED_DRIVER_COUNT) {
+      message =
+          "the query's driver failed on the live nodes %s without any progress; the last one because %s"
+              .formatted(failedNodeIds, reason);
+    } else if (query.failedDrivers.stream().filter(this::hasProcessSurvived).count()
+        < MAX_ADVANCING_FAILED_DRIVER_COUNT) {
+      return false;
+    } else if (isNodeSilent(query) || findDriverNode(query) == null) {
+      // Pauses of whole nodes are tolerated faults, unless the query causes them.
+      stallHandler.accept(query);
+      return true;
+    } else {
+      message =
+          "%d drivers failed on live nodes below the query's greatest progress; the last one because %s"
+              .formatted(MAX_ADVANCING_FAILED_DRIVER_COUNT, reason);
+    }
+    failureHandler.accept(query, new KelvinException(ErrorCode.INSUFFICIENT_NODES, message));
+    return true;
   }
 
   /** Fails the query at its timeout. Returns the next {@code sinceMillis}, which is -1 at first. */
@@ -487,6 +551,7 @@ final class DriverSupervisor {
     query.epoch = record.getEpoch();
     query.driver = record.getDriver();
     query.withoutExecutorSinceMillis = -1;
+    query.mayBeStopped = false;
     query.hasFullReport = false;
     query.lastReportSequence = 0;
     query.awaitsIdenticalQuery = false;
@@ -496,6 +561,8 @@ final class DriverSupervisor {
     if (query.hasEndedLayout(term.getCatalog())) {
       query.pinPresentLayout(term.getLayoutPins());
     }
-    startDriver(query, silentNodeId);
+    if (query.pendingError == null) {
+      startDriver(query, silentNodeId);
+    }
   }
 }

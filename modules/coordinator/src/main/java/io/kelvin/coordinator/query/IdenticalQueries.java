@@ -59,7 +59,11 @@ public final class IdenticalQueries {
     }
     ActiveQuery earlier = table.findActiveQuery(query.identicalQueryId);
     query.awaitsIdenticalQuery =
-        earlier != null && !earlier.isRecomputation && !isQueuedForOtherUser(earlier, query);
+        earlier != null
+            && !earlier.isRecomputation
+            // It can be waiting for the memory that this query's text takes.
+            && !earlier.isStartDeferred
+            && !isQueuedForOtherUser(earlier, query);
     return query.awaitsIdenticalQuery ? earlier : null;
   }
 

@@ -95,22 +95,34 @@ public final class QueryService {
     table = new QueryTable(term, admission);
     identicalQueries = new IdenticalQueries(term, table);
     sliceBudget = new SliceBudget(term, table.getActiveQueries());
+    CrashSuspects suspects =
+        new CrashSuspects(
+            term,
+            membership,
+            table.getActiveQueries(),
+            query -> query.isStartDeferred || table.findMemoryWait(query) != null,
+            this::failQuery);
     drivers =
         new DriverSupervisor(
-            term, membership, admission, table.getActiveQueries(), this::failQuery);
+            term,
+            membership,
+            admission,
+            table.getActiveQueries(),
+            suspects::recordStall,
+            this::failQuery);
     memoryFailures =
         new MemoryFailures(term, membership, table.getActiveQueries(), this::failQuery);
     userLimits = new UserLimitChecker(term, table.getActiveQueries(), this::failQuery);
     admission.setMaxRunningCounts(userLimits::getMaxRunningCount);
     recovery = new SliceRecovery(term, membership, table, drivers, this::failQuery);
     for (QueryRecord record : term.getCatalog().getActiveQueries()) {
-      table.addQuery(new ActiveQuery(record, getObservedMillis() + FAILOVER_GRACE_MILLIS));
+      ActiveQuery query = new ActiveQuery(record, getObservedMillis() + FAILOVER_GRACE_MILLIS);
+      suspects.restoreIncidents(query, record);
+      table.addQuery(query);
     }
     results.startSweeps(this::getActivePlanHashes);
     term.schedulePeriodic(FailureDetector.TICK_MILLIS, drivers::checkDrivers);
-    term.schedulePeriodic(
-        FailureDetector.TICK_MILLIS,
-        new CrashSuspects(term, membership, table.getActiveQueries(), this::failQuery)::checkNodes);
+    term.schedulePeriodic(FailureDetector.TICK_MILLIS, suspects::checkNodes);
     term.schedulePeriodic(UserLimitChecker.INTERVAL_MILLIS, userLimits::failOverdueQueries);
     term.schedulePeriodic(
         CHECKPOINT_INTERVAL_MILLIS, () -> table.getActiveQueries().forEach(this::checkpointQuery));
@@ -318,14 +330,19 @@ public final class QueryService {
     query.recordPresence(query.driver.getNodeId(), term.getMillis());
     report.getJoinedNodeIdsList().forEach(nodeId -> query.recordPresence(nodeId, term.getMillis()));
     double previousProgress = query.progress;
-    query.applyReport(report);
+    query.applyReport(report, term.getMillis());
     recovery.verifyPacks(query.getId(), report.getShape(), report.getFinishedSlicesList());
+    if (query.crashes.isSuspended() && !query.hasPlan()) {
+      // Only a driver that has a plan can yield.
+      drivers.stopDriver(query);
+    }
     if (report.getNeedsLargerNode()) {
       drivers.requireLargerNode(query);
     }
     if (query.progress != previousProgress) {
       query.lastAdvanceMillis = getObservedMillis();
     } else if (query.hasBeenGranted
+        && !query.crashes.isSuspended()
         && getObservedMillis() - query.lastAdvanceMillis > LAYOUT_STALL_MILLIS) {
       drivers.tryRestartInPresentLayout(query);
     }
@@ -353,6 +370,9 @@ public final class QueryService {
               .filter(record -> record.getPhase() != QueryPhase.QUERY_PHASE_ACTIVE)
               .isPresent();
       commit = commitEnd(hasEnded ? request.toBuilder().clearSlices().build() : request, false);
+    } else if (query.isRecomputation && query.isReplacingDriver) {
+      // A new recomputation has the epoch of the previous one until its own is committed.
+      return rejectDriver(request.getQueryId(), request.getEpoch());
     } else if (LAYOUT_ERROR_CODES.contains(request.getErrorCode())
         && drivers.tryRestartInPresentLayout(query)) {
       commit = CompletableFuture.completedFuture(null);
@@ -505,6 +525,11 @@ public final class QueryService {
 
   private void failQuery(ActiveQuery query, KelvinException error) {
     if (query.isEnding || query.hasEnded) {
+      return;
+    }
+    if (query.isReplacingDriver && !query.isRecomputation) {
+      // The catalog would reject the present epoch.
+      query.pendingError = error;
       return;
     }
     FinishQueryRequest request =

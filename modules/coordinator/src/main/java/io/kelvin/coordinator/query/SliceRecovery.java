@@ -66,11 +66,19 @@ public final class SliceRecovery {
   /** A waiting reader reports an unreadable pack within this time. */
   private static final long LOSS_REPORT_MILLIS = 60_000;
 
+  /** Readers wait for missing nodes for the outage timeout, or for this long if that is more. */
+  private static final long MIN_NODE_WAIT_MILLIS = 600_000;
+
   /** No recomputation that no reader waits for starts while this many are in progress. */
   private static final int MAX_BACKGROUND_COUNT = 2;
 
-  /** A lack of working compute nodes is not final, because it says nothing about the tiles. */
-  private record Failure(String message, boolean isFinal, long millis, long membersVersion) {}
+  /**
+   * A lack of working compute nodes says nothing about the tiles, so it is final only if it lasts.
+   *
+   * @param startMillis since when consecutive recomputations have lacked nodes
+   */
+  private record Failure(
+      String message, boolean isFinal, long startMillis, long millis, long membersVersion) {}
 
   /** The recent recomputations of one query. */
   private final class History {
@@ -240,10 +248,28 @@ public final class SliceRecovery {
     ActiveQuery query = table.findActiveQuery(queryId);
     history.hasCausedExits =
         query != null && (MemoryFailures.hasReachedLimit(query) || query.crashes.hasFailedQuery());
-    boolean isFinal = !request.getErrorCode().equals(ErrorCode.INSUFFICIENT_NODES.getWireName());
+    long nowMillis = term.getMillis();
+    boolean lacksNodes = request.getErrorCode().equals(ErrorCode.INSUFFICIENT_NODES.getWireName());
+    long startMillis = lacksNodes && query != null ? findNodeWaitStart(query, history) : nowMillis;
+    long maxWaitMillis =
+        Math.max(MIN_NODE_WAIT_MILLIS, term.getOptions().absenceTimeouts().outageMillis());
+    boolean isFinal = !lacksNodes || nowMillis - startMillis > maxWaitMillis;
     history.failure =
-        new Failure(request.getErrorMessage(), isFinal, term.getMillis(), membership.getVersion());
+        new Failure(
+            request.getErrorMessage(), isFinal, startMillis, nowMillis, membership.getVersion());
     return term.yieldLoop().thenApply(_ -> table.getRecord(queryId));
+  }
+
+  /** Returns since when {@code query} and the recomputations just before it have lacked nodes. */
+  private long findNodeWaitStart(ActiveQuery query, History history) {
+    long sinceMillis = Math.max(query.withoutDriverSinceMillis, query.withoutExecutorSinceMillis);
+    long waitMillis =
+        sinceMillis < 0 ? 0 : membership.getDetector().getObservedMillis() - sinceMillis;
+    long startMillis = term.getMillis() - waitMillis;
+    Failure previous = history.failure;
+    return previous != null && startMillis - previous.millis() < LOSS_REPORT_MILLIS
+        ? previous.startMillis()
+        : startMillis;
   }
 
   private CompletableFuture<QueryRecord> commitRecomputation(FinishQueryRequest request) {

@@ -3,7 +3,7 @@ package io.kelvin.testing.simulation;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.kelvin.fakes.FakeNetwork;
-import io.kelvin.fakes.KnownBugs;
+import io.kelvin.protocol.FeatureLevels;
 import io.kelvin.protocol.proto.ExecutorCommand;
 import io.kelvin.protocol.proto.SyncRequest;
 import java.nio.file.Path;
@@ -44,10 +44,10 @@ class KilledExecutorTest {
   void queryThatGetsItsExecutorsKilledEndsDespiteElections() {
     new Simulation(
             0, new DirectedScenario(context -> killSliceOwners(context, true)), directory, false)
+        .withMaxFeatureLevel(FeatureLevels.QUERY_INCIDENTS)
         .run();
-    KnownBugs.expectFailure(
-        "K852",
-        killCount == MAX_KILL_COUNT,
+    assertTrue(
+        killCount < MAX_KILL_COUNT,
         "with an election after every third kill, the query was still running after " + killCount);
   }
 

@@ -86,6 +86,11 @@ final class Simulation {
     }
   }
 
+  Simulation withMaxFeatureLevel(int level) {
+    cluster.maxFeatureLevel = level;
+    return this;
+  }
+
   Configuration getConfiguration() {
     return configuration;
   }

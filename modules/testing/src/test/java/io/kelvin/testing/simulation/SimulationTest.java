@@ -47,9 +47,8 @@ class SimulationTest {
     }
     if (SEEDS.seedCount() >= MIN_SEED_COUNT_FOR_PATHS) {
       Set<RecoveryPath> missedPaths = EnumSet.allOf(RecoveryPath.class);
-      if (SEEDS.seedCount() >= DEFAULT_SEED_COUNT) {
-        missedPaths.removeAll(RecoveryPath.DIRECTED_ONLY);
-      } else {
+      missedPaths.removeAll(RecoveryPath.DIRECTED_ONLY);
+      if (SEEDS.seedCount() < DEFAULT_SEED_COUNT) {
         DirectedScenario.listScenarios()
             .forEach(scenario -> missedPaths.removeAll(scenario.paths()));
         missedPaths.addAll(RecoveryPath.COMMON);
