@@ -209,7 +209,7 @@ public final class TileUploader {
       long startMillis = retry.getElapsedMillis();
       AtomicLong nodeProgressCount = new AtomicLong();
       AtomicBoolean hasAdvancedOnNode = new AtomicBoolean();
-      boolean hasAdvanced = false;
+      long idleMillis;
       KelvinException failure;
       try {
         Map<String, Object> acknowledgement =
@@ -230,16 +230,14 @@ public final class TileUploader {
         return acknowledgement;
       } catch (IOException networkFailure) {
         failure = Retry.toException(url, networkFailure);
-        // An attempt counts as advancing until its connection breaks, or its body stalls.
-        long advancingMillis =
-            retry.getElapsedMillis()
-                - startMillis
-                - (failure.getCode() == ErrorCode.TIMEOUT ? call.getWriteIdleMillis() : 0);
-        hasAdvanced = advancingMillis >= Retry.INITIAL_TIMEOUT_MILLIS;
+        idleMillis = failure.getCode() == ErrorCode.TIMEOUT ? call.getWriteIdleMillis() : 0;
       } catch (KelvinException errorReply) {
         failure = errorReply;
+        idleMillis = call.getWriteIdleMillis();
       }
-      if (hasAdvanced || hasAdvancedOnNode.get()) {
+      // An attempt counts as advancing until its connection breaks, or its body stalls or ends.
+      long advancingMillis = retry.getElapsedMillis() - startMillis - idleMillis;
+      if (advancingMillis >= Retry.INITIAL_TIMEOUT_MILLIS || hasAdvancedOnNode.get()) {
         retry.recordInterruption();
       }
       if (Retry.hasUntrustedCertificate(failure.getCause())) {

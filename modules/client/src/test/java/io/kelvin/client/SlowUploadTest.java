@@ -4,9 +4,12 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import io.kelvin.client.FakeServer.Reply;
+import io.kelvin.core.ErrorCode;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -40,6 +43,24 @@ class SlowUploadTest {
 
   @Test
   void attemptThatAdvancedStartsTheRetryTimeoutAgain() throws IOException {
+    assertThirdAttemptSucceeds(
+        exchange -> {
+          receiveTile(exchange, 4, MILLIS_PER_BLOCK);
+          throw new IOException("the node exits during the upload");
+        });
+  }
+
+  @Test
+  void errorReplyAfterASlowBodyStartsTheRetryTimeoutAgain() throws IOException {
+    assertThirdAttemptSucceeds(
+        exchange -> {
+          receiveTile(exchange, 5, MILLIS_PER_BLOCK);
+          exchange.getRequestBody().transferTo(OutputStream.nullOutputStream());
+          sendJson(exchange, Reply.ofError(ErrorCode.UNAVAILABLE));
+        });
+  }
+
+  private static void assertThirdAttemptSucceeds(HttpHandler failingAttempt) throws IOException {
     AtomicInteger attemptCount = new AtomicInteger();
     HttpServer node =
         HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
@@ -49,8 +70,7 @@ class SlowUploadTest {
           if (attemptCount.incrementAndGet() > 2) {
             receiveTile(exchange, BLOCK_COUNT, 0);
           } else {
-            receiveTile(exchange, 4, MILLIS_PER_BLOCK);
-            throw new IOException("the node exits during the upload");
+            failingAttempt.handle(exchange);
           }
         });
     node.start();
@@ -140,7 +160,7 @@ class SlowUploadTest {
 
   private static void sendJson(HttpExchange exchange, Reply reply) throws IOException {
     try (exchange) {
-      exchange.sendResponseHeaders(200, reply.body().length);
+      exchange.sendResponseHeaders(reply.status(), reply.body().length);
       exchange.getResponseBody().write(reply.body());
     }
   }

@@ -153,6 +153,16 @@ class HttpApiTest {
   }
 
   @Test
+  void uploadsAvoidAMajorityThatIsCutOffFromStorage() {
+    cluster.computeNodes.forEach(node -> node.isStorageUnreachable = true);
+    cluster.addComputeNode();
+    cluster.loop.runFor(2_000);
+    Map<String, Object> session = getJson(200, "POST", "/v1/datasets/swath/uploads", "");
+    assertEquals(1, Json.getList(session, "urls").size());
+    assertEquals(2, Json.getList(session, "fallback_urls").size());
+  }
+
+  @Test
   void statusOfANewLeaderAwaitsTheFirstHeartbeats() {
     cluster.storageNodes.forEach(node -> node.heartbeatDelayMillis = 300);
     cluster.loop.runFor(1_000);

@@ -167,7 +167,10 @@ final class NodeUrls {
   private static Map<Boolean, List<Node>> partitionRelays(
       Membership membership, List<Node> relays) {
     List<String> degradedNodeIds = membership.getDegradedNodeIds();
-    Predicate<Node> isDegraded = node -> degradedNodeIds.contains(node.getId());
+    // That list is empty if most nodes are cut off from storage, yet any other relay is better.
+    Predicate<Node> isDegraded =
+        node ->
+            degradedNodeIds.contains(node.getId()) || node.getHeartbeat().getIsStorageUnreachable();
     boolean areAllDegraded = relays.stream().allMatch(isDegraded);
     return relays.stream()
         .collect(Collectors.partitioningBy(node -> !areAllDegraded && isDegraded.test(node)));
