@@ -128,7 +128,9 @@ class CatalogBenchmark:
     def print_slow_events(self) -> None:
         """These durations include the pauses of the garbage collector and of the host."""
         logs = (self.cluster.directory / "logs").glob("coordinator*")
-        millis = [int(text) for log in logs for text in re.findall(r"an event of the loop took (\d+) ms", log.read_text())]
+        millis = [
+            int(text) for log in logs for text in re.findall(r"an event of the loop took (\d+) ms", log.read_text())
+        ]
         print_measurement("logged_slow_events", count=len(millis), max_millis=max(millis, default=0))
 
     def restart_coordinator(self, wipes_disk: bool) -> None:

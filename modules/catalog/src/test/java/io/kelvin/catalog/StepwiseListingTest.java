@@ -44,8 +44,8 @@ class StepwiseListingTest {
     catalog.reloadState();
     Catalog.StepwiseRead<TilePage> listing = catalog.state.startListing(request, 1);
     int stepCount = 0;
-    Optional<TilePage> page;
-    while ((page = listing.runStep()).isEmpty()) {
+    Optional<TilePage> page = listing.runStep();
+    for (; page.isEmpty(); page = listing.runStep()) {
       if (++stepCount < 100) {
         deleteTiles(20_000 + stepCount, 20_001 + stepCount);
         catalog.commitTile(archive.createCommit(TILE_COUNT + stepCount));

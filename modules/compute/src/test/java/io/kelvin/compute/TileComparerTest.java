@@ -163,7 +163,7 @@ class TileComparerTest {
     for (int commonColumnCount = 0; commonColumnCount <= 1; commonColumnCount++) {
       double west = 8 + (4 - commonColumnCount) * 3e-5;
       Tile neighbour = storeTile(PartnerToleranceTest.createRaster(shape, west, 3e-5));
-      assertEquals(3000 * commonColumnCount, countShared(strip, neighbour).getReadingCount());
+      assertEquals(3000L * commonColumnCount, countShared(strip, neighbour).getReadingCount());
     }
   }
 
