@@ -5,4 +5,4 @@
 - **Cause.** Neither told the query's own failure from the cluster's absence.
 - **Fix.** After `unavailable`, `timeout` or `not_leader` that is not the query's error, both keep the query and name it: the command prints how to download it, and Python's error has `query_id`.
 - **Cost.** Such a query runs to its end, and its result stays until it expires.
-- **Tests.** `ResultDownloaderTest.onlyTheQuerysOwnFailureIsFinal`, `test_query_is_kept_only_after_an_outage`.
+- **Tests.** `ResultDownloaderTest.onlyTheQuerysOwnFailureIsFinal`, `test_query_is_kept_only_after_an_outage`. On a real cluster, Python fetched the whole result after its only compute node had returned.

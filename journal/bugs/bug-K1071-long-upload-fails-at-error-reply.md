@@ -5,4 +5,4 @@
 - **Cause.** [K832](bug-K832-long-upload-fails-at-second-fault.md) counted an attempt's progress only if its connection failed.
 - **Fix.** A body that advanced for 1.5 s starts the retry timeout again after an error reply too.
 - **Cost.** A slow upload that is always refused as `unavailable` is sent at least 11 times.
-- **Tests.** `SlowUploadTest.errorReplyAfterASlowBodyStartsTheRetryTimeoutAgain`.
+- **Tests.** `SlowUploadTest.errorReplyAfterASlowBodyStartsTheRetryTimeoutAgain`. The tester's script passes.
