@@ -4,7 +4,7 @@
   The disks were then mounted, and both copies of 8 further acknowledged tiles were deleted.
 - **Cause.** A confirmation names the nodes up to a number, and a node keeps its number whatever its disk.
 - **Fix.** Before the leader gives its lineage to a confirmed node that has files but no lineage, it commits the withdrawal of the confirmation. Below feature level 7 it refuses that node.
-  A confirmation also fails if a node stops or restarts during its audit.
+  A confirmation also fails if a node stops, restarts or joins during its audit; the tester had seen by reading that such a node's segments escape the mark of K770.
 - **Rejected.** Always refusing until `remove-node`: the empty disk may meanwhile have become a tile's last replica.
 - **Cost.** The withdrawal applies to all nodes, so confirmed files that have not been deleted yet are counted again.
-- **Tests.** `LineageTest`: `confirmationDoesNotCoverADiskThatItsNodeLacked`, `diskThatItsNodeLackedAtAConfirmationIsRefusedBeforeAnUpgrade` and `confirmationFailsIfANodeRestartsDuringItsAudit`.
+- **Tests.** `LineageTest`: `confirmationDoesNotCoverADiskThatItsNodeLacked`, `diskThatItsNodeLackedAtAConfirmationIsRefusedBeforeAnUpgrade` and `confirmationFailsIfANodeRestartsOrJoinsDuringItsAudit`.

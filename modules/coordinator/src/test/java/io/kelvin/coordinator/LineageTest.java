@@ -33,6 +33,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Catalogs that meet the nodes of another cluster, or of another side of a restore. */
 class LineageTest {
@@ -355,8 +357,9 @@ class LineageTest {
     assertTrue(message.contains("remove-node"), message);
   }
 
-  @Test
-  void confirmationFailsIfANodeRestartsDuringItsAudit() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void confirmationFailsIfANodeRestartsOrJoinsDuringItsAudit(boolean isNewNode) throws IOException {
     byte[] backup = captureCatalog(cluster.catalog);
     cluster.ingestTiles(1);
     restoreBackup(backup);
@@ -364,7 +367,11 @@ class LineageTest {
     cluster.network.requestDelayMillis = call -> call.to().equals(slowAddress) ? 2_000 : 1;
     CompletableFuture<?> confirmation = enableCollection(1);
     cluster.loop.runFor(100);
-    node.start();
+    if (isNewNode) {
+      cluster.addStorageNode("new-host");
+    } else {
+      node.start();
+    }
     cluster.awaitFailure(ErrorCode.UNAVAILABLE, confirmation);
     assertFalse(cluster.catalog.isCollectionEnabled());
   }

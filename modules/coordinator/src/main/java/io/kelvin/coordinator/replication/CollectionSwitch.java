@@ -94,18 +94,19 @@ final class CollectionSwitch {
               }
               return confirmDeletion(result, confirmedTileCount);
             })
-        .thenRun(() -> checkSameProcesses(nodes, copies))
+        .thenRun(() -> checkSameProcesses(copies))
         .thenCompose(_ -> term.submit(request.setEnableCollection(command)));
   }
 
-  /** A node that has restarted since the audit began can have another disk. */
-  private static void checkSameProcesses(List<Node> nodes, List<BlobCopy> copies) {
-    for (int index = 0; index < nodes.size(); index++) {
-      Node node = nodes.get(index);
-      if (!node.isLive() || !node.toCopy().equals(copies.get(index))) {
+  /**
+   * A node that has restarted or joined since the audit began can have files that it has missed.
+   */
+  private void checkSameProcesses(List<BlobCopy> copies) {
+    for (Node node : membership.getNodes(Node::isStorage)) {
+      if (!node.isLive() || !copies.contains(node.toCopy())) {
         throw new KelvinException(
             ErrorCode.UNAVAILABLE,
-            "node " + node.getId() + " has stopped or restarted while its files were counted");
+            "node " + node.getId() + " has stopped or started while the files were counted");
       }
     }
   }
