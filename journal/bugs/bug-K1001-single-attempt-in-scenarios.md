@@ -6,3 +6,4 @@
 - **Fix.** That transport retries as a client does, except inside `wait_until` and in the fault injector, which behave as before. Under the same load the scenario then passed 7 of 7 runs.
 - **Also.** The leader asked for its own state over the network, within 500 ms, so a busy one listed itself as `dead`. It now reads that state directly (`HttpApiTest.busyLeaderDoesNotReportItselfAsDead`).
   The summary of a test run repeats the end of a failed script's log.
+- **Review.** A second reader (a model) saw that in `drain_nodes_during_faults` a retried read could follow a repair, and so hide an incomplete drain. That scenario now also checks each tile's replicas before the wipe.

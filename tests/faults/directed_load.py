@@ -33,6 +33,7 @@ def write_one_tile_concurrently(testbed: Testbed) -> None:
     contents = [None, *range(model.BASE_CONTENT_COUNT, model.BASE_CONTENT_COUNT + 4)]
     with ThreadPoolExecutor(len(sessions)) as executor:
         for round_number in range(1, _ROUND_COUNT + 1):
+            leader = testbed.cluster.get_leader()
             version = testbed.session.transport.request_json("GET", "/v1/datasets")["version"]
             futures = [
                 executor.submit(
@@ -42,7 +43,7 @@ def write_one_tile_concurrently(testbed: Testbed) -> None:
             ]
             if round_number % _ROUNDS_PER_FAULT == 0:
                 with testbed.record_fault("kill", is_tolerated=True):
-                    testbed.cluster.get_leader().kill_process()
+                    leader.kill_process()
             for write in [future.result() for future in futures]:
                 if write.get("version", 0) > version:
                     testbed.session.retry_write(write)

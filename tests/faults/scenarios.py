@@ -491,6 +491,8 @@ def drain_nodes_during_faults(testbed: Testbed) -> None:
             for node in failed_nodes:
                 cluster.start_node(node)
             assert wait_until(are_nodes_drained, RECOVERY_TIMEOUT_SECONDS), cluster.get_status()
+            for tile in testbed.session.client.list_tiles(testbed.target.dataset):
+                assert len(set(tile["replicas"]) - {node.id for node in drained_nodes}) >= 2, tile
             for node in drained_nodes:
                 node.kill_process()
                 node.wipe_disk()

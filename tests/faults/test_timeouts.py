@@ -43,6 +43,22 @@ def test_transient_error_is_a_timeout_only_after_the_retries(seconds: int, expec
     assert has_only_timeouts(list(events.values())) == expected
 
 
+@pytest.mark.parametrize("is_final", [False, True])
+@pytest.mark.parametrize("kind", ["outcome", "compaction"])
+def test_final_error_of_the_server_is_no_timeout(kind: str, is_final: bool) -> None:
+    events = create_events()
+    fields: Event = {"type": kind, "start": 200, "end": 260, "error": TIMEOUT | {"code": "unavailable"}}
+    if kind == "outcome":
+        query_id = "q9"
+        events["ended"] = fields | {"query_id": query_id, "shape": "coarse", "is_cancelled": False, "has_output": False}
+        reply = {"query_id": query_id, "state": "failed" if is_final else "running"}
+        request = {"type": "request", "method": "GET", "path": f"/v1/queries/{query_id}", "reply": reply}
+        events["status"] = request | {"start": 0, "end": 0, "status": 200}
+    else:
+        events["ended"] = fields | ({"max_version": 1} if is_final else {})
+    assert has_only_timeouts(list(events.values())) != is_final
+
+
 @pytest.mark.parametrize("name", ["delete", "replace", "put_b"])
 def test_timeout_excuses_no_loss_or_wrong_value(name: str) -> None:
     for fault in ("lost_tile", "wrong_digest", "missing_tile", "stale_tile"):

@@ -35,6 +35,8 @@ def has_only_timeouts(history: Sequence[Event]) -> bool:
     operations = [event for event in events if event["type"] != "request"]
     if len(events) == len(history) and not any(map(is_timeout, operations)):
         return False
+    if _has_final_error(events):
+        return False
     writes_by_tile: dict[str, list[Event]] = defaultdict(list)
     for event in sorted(events, key=lambda event: event["start"]):
         if event["type"] == "write":
@@ -46,6 +48,21 @@ def has_only_timeouts(history: Sequence[Event]) -> bool:
         if writes is not None and not _list_violations(other_events + writes):
             return True
     return False
+
+
+def _has_final_error(events: Sequence[Event]) -> bool:
+    """Return whether the server itself has ended a query or a compaction with a code that clients retry."""
+    failed_ids = {
+        event["reply"].get("query_id")
+        for event in events
+        if event["type"] == "request" and event.get("reply", {}).get("state") == "failed"
+    }
+    return any(
+        event.get("error", {}).get("code") in _RETRIED_CODES
+        # Only a compaction with a final reply has max_version.
+        and (event["query_id"] in failed_ids if event["type"] == "outcome" else "max_version" in event)
+        for event in events
+    )
 
 
 def _list_violations(events: Sequence[Event]) -> list[Violation]:
