@@ -19,7 +19,7 @@ public final class SlowEventMonitor {
   /** Within this time after a report, only an event that is twice as slow is reported. */
   private static final long REPORT_INTERVAL_MILLIS = 10_000;
 
-  private static final int MAX_FRAME_COUNT = 8;
+  private static final int MAX_FRAME_COUNT = 16;
 
   /** A sample refers to its event, since the event can end while it is taken. */
   private static final class Event {

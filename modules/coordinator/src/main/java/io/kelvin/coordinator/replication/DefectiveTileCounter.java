@@ -109,6 +109,7 @@ public final class DefectiveTileCounter {
     return replicaSets
         .scanTiles(
             term.getCatalog().scanTiles(replicas -> isDefective(classifier, replicas)),
+            ReplicaSets.DECODED_BATCH_SIZE,
             files -> addFiles(pass, files.iterator()))
         .thenApply(
             _ -> {

@@ -29,6 +29,9 @@ public final class ReplicaSets {
   /** The most tiles that one step of a scan reads, and that one command names. */
   static final int BATCH_SIZE = 4_096;
 
+  /** For a scan that decodes each segment. During an outage, it selects all of them. */
+  static final int DECODED_BATCH_SIZE = 256;
+
   private final LeaderTerm term;
   private final Membership membership;
   private final PlacementPolicy policy;

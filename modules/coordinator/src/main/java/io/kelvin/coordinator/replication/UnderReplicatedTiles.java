@@ -12,9 +12,6 @@ import java.util.function.Predicate;
 
 /** Finds the retained tiles with a file that has fewer than {@code minCount} readable replicas. */
 record UnderReplicatedTiles(LeaderTerm term, ReplicaSets replicaSets, int minCount) {
-  /** Each segment is decoded, and after a restore all of them lack replicas. */
-  private static final int FILES_PER_EVENT = 256;
-
   /** Includes the retired files. */
   long countFiles() {
     return term.getCatalog().countTiles(createFilter());
@@ -24,7 +21,7 @@ record UnderReplicatedTiles(LeaderTerm term, ReplicaSets replicaSets, int minCou
   CompletableFuture<Void> visitTiles(ObjLongConsumer<TileRecord> visitor) {
     return replicaSets.scanTiles(
         term.getCatalog().scanTiles(createFilter()),
-        FILES_PER_EVENT,
+        ReplicaSets.DECODED_BATCH_SIZE,
         files -> {
           files.forEach(file -> visitFile(file, visitor));
           return CompletableFuture.completedFuture(null);

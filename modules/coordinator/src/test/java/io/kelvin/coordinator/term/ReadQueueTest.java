@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
+import io.kelvin.fakes.KnownBugs;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,6 +36,15 @@ class ReadQueueTest {
       assertEquals(previousCount + 1, totalStepCount);
     }
     assertEquals(List.of("immediate", "short", "first", "second"), endedNames);
+  }
+
+  @Test
+  void readsOfOneEventDoNotAllRunInIt() {
+    for (int index = 0; index < 1_000; index++) {
+      startRead("read-" + index, 1);
+    }
+    KnownBugs.expectFailure(
+        "K1023", totalStepCount == 1_000, "one event has run the first steps of 1,000 reads");
   }
 
   @Test
