@@ -74,6 +74,7 @@ slow nodes, bursts and ingest, which should not affect a healthy day of 12 queri
 
 **The cold day is 8% shorter.** Its p95 is within the runs' spread. **The capped day was 4% longer, and its p95 7%.** Its fast disks had a backlog behind the full links, so readers chose replicas for the disks,
 and shared 0.1 to 0.3 GB instead of 0.4 to 0.6. The early queue and the new rule for links therefore apply only to a disk that takes 3 ms or more per read. These figures are from before that limit.
+With it (`fcf4d70c`), two alternating runs completed, and [a coordinator stopped](bugs/bug-K1000-two-writers-of-the-term.md) in a third. The capped day took 22.5 and 22.6 s against 22.0 to 22.2, and the cold day 10.5 and 11.1 against 11.1 to 11.6.
 
 ## What stands in the way
 
