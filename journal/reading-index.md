@@ -29,6 +29,19 @@ Only the last was built. The other figures are estimates, for 2,000 tracks of 86
 - **Runs have all their positions in common,** so they need values: the ranges from the index, and only if those are equal, 256 readings that a hash of position and time selects alike in every tile.
 - **One node per dataset and period screens.** Otherwise each of c relays would read every tile, which is more than the former 32 reads on a large cluster.
 
+## Measurements
+
+Three alternating runs each of `5527d17e` and `daf1b6aa`, on 8 cores of an idle machine with 2 compute nodes. The figures are seconds with the defaults.
+
+| Files | Before | After | Compute nodes' CPU, before and after | `--keep-both` |
+|---|---|---|---|---|
+| 200 tracks | 6.8, 7.4, 7.4 | 6.4, 5.7, 6.1 | 18 to 21; 7 to 10 | 3.8 to 4.6 |
+| 2,000 tracks | 49.2, 50.1, 47.6 | 46.5, 48.8, 52.7 | 188 to 200; 130 to 149 | 13.5 to 15.9 |
+| 1,000 runs with equal ranges | 47.7, 54.1, 47.7 | 10.8, 9.4, 8.5 | 199 to 227; 6 to 8 | 4.3 to 5.3 |
+
+The estimate for 2,000 tracks had been a clear gain, and was wrong: they take as long as before, although none is skipped now. The screening costs about 60 ms per track instead of the expected 25,
+and all of it is on one node, which runs three at a time. It was not profiled; the likely cause is the probes of about ten tables. That node had 1.0 GB of mapped pages resident, and no more anonymous memory than before.
+
 ## What remains
 
 - That node reads each upload of its period once or twice, which bounds their ingest on a large cluster. This was not measured beyond 2 compute nodes.

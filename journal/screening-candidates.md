@@ -85,7 +85,7 @@ One run each. 40 tracks of one day take 6.0 s against 5.6 s for different days, 
 
 ## What remains
 
-This is the state before the [index of readings](reading-index.md), which removes the first item and most of the cost of the second.
+This is the state before the [index of readings](reading-index.md), which removes the first item.
 
 - **A small overlap among many tiles can be missed** ([K920](bugs/bug-K920-few-repeated-readings-among-many-tiles.md)): beyond the 32 most similar, one of under about 5% between tiles of similar size and bounds. So can any tile beyond 1,024 that no sketch decides.
 - **Tracks cost more than the target;** see the [benchmark](../docs/benchmarks.md#overlapping-files). Among 2,000, the check adds per track 112 ms on the compute nodes, 27 on the

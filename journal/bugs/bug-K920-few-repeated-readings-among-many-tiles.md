@@ -11,5 +11,5 @@
   | Any others | 1,024 |
 
 - **Fix.** Every tile beyond those limits is [screened](../reading-index.md) against an index of all its readings on a compute node, from feature level 7.
-- **Cost.** Disk space and page cache on that node; the ingest of overlapping files is faster.
+- **Cost.** Disk space and page cache on that node; 2,000 overlapping tracks take as long as before.
 - **Tests.** `ScreenedSearchTest` and `TileScreeningTest`. On real processes, the case above gave 6 conflicts of 10 before and 10 now, and `dataset check` listed 5 and 10.

@@ -56,6 +56,20 @@ record Outliers(double[] values, BitSet indices, boolean isLongitude) {
     return 2 * largeStepCount > valid.length;
   }
 
+  /**
+   * Returns whether the outliers are one longitude far from all of many scattered ones. Every value
+   * is {@link #areContinuous continuous} with those, since their steps are large.
+   */
+  boolean isRemoteFromScatteredValues() {
+    if (indices.isEmpty() || hasSeveralValues() || !isScattered()) {
+      return false;
+    }
+    double outlier = values[indices.nextSetBit(0)];
+    double maxGap =
+        Math.max(MAX_ORDERED_STEP_DEGREES, MAX_STEP_FACTOR * 360 / streamValid().count());
+    return streamValid().allMatch(value -> value == outlier || Math.abs(value - outlier) > maxGap);
+  }
+
   DoubleStream streamValid() {
     return Arrays.stream(values).filter(value -> !Double.isNaN(value));
   }

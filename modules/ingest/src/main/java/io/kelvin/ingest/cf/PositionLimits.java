@@ -76,7 +76,9 @@ final class PositionLimits {
             index ->
                 needsWrapping(values[index]) && (isAxis || !StaleRanges.isAtTypeLimit(lon, index)),
             true);
-    if (!isAxis && !hasClosedRange(lon.packing()) && !outliers.areCoordinates()) {
+    if (!isAxis
+        && !hasClosedRange(lon.packing())
+        && (!outliers.areCoordinates() || outliers.isRemoteFromScatteredValues())) {
       return isClamped ? replaceValues(lon, values) : lon;
     }
     BitSet indices = outliers.indices();

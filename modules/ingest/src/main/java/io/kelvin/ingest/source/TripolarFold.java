@@ -37,6 +37,9 @@ public final class TripolarFold {
 
   private static final int MIN_COLUMN_COUNT = 6;
 
+  /** One column at each side of the grid. */
+  private static final int ROLLED_HALO_WIDTH = 2;
+
   /** How many columns at each corner are searched for the remainder of a fold. */
   private static final int CORNER_COLUMN_COUNT = 8;
 
@@ -87,6 +90,8 @@ public final class TripolarFold {
     for (int index = 0; mayHaveHalo && index < edges.size(); index += 2) {
       TripolarFold last = edges.get(index);
       int haloWidth = last.findHalo(edges.get(index + 1), elements, warnings);
+      // After a roll by one column, half of the halo is still at the edges.
+      last.findRolledHalo(elements, haloWidth > 0 ? _ -> {} : warnings);
       if (haloWidth > 0) {
         TileData view = last.tile;
         Shape inner =
@@ -147,15 +152,7 @@ public final class TripolarFold {
         width <= lats.length && width + MIN_COLUMN_COUNT <= tile.shape().rowCount();
         width++) {
       int originalDepth = width - 1;
-      long matchCount =
-          IntStream.range(1, columnCount)
-              .filter(
-                  column ->
-                      haveSamePosition(0, column, first, originalDepth, column)
-                          && !haveSamePosition(0, column, this, 1, column)
-                          && !haveSamePosition(0, column, this, 0, column - 1))
-              .count();
-      if (matchCount > Math.max(2, columnCount / 4)) {
+      if (repeatsRow(first, originalDepth)) {
         Set<String> differingNames = new TreeSet<>();
         for (int depth = 0; depth < width; depth++) {
           addCells(depth, first, originalDepth - depth, column -> column, elements, differingNames);
@@ -165,6 +162,83 @@ public final class TripolarFold {
       }
     }
     return 0;
+  }
+
+  /**
+   * Adds the cells of a halo that a roll has moved off the edges: two adjacent rows that repeat the
+   * two before them, counted cyclically. This must be the last edge.
+   */
+  private void findRolledHalo(BitSet elements, Consumer<String> warnings) {
+    int rowCount = tile.shape().rowCount();
+    if (rowCount < MIN_COLUMN_COUNT + ROLLED_HALO_WIDTH) {
+      return;
+    }
+    // Land cells can lack their positions, so several columns are tried.
+    for (int column = columnCount / 8; column < columnCount; column += columnCount / 4) {
+      double[] columnLats = decodeColumn(tile.lat(), column);
+      double[] columnLons = decodeColumn(tile.lon(), column);
+      IntUnaryOperator getOriginal = row -> Math.floorMod(row - ROLLED_HALO_WIDTH, rowCount);
+      int[] rows =
+          IntStream.range(0, rowCount)
+              .filter(
+                  row -> {
+                    int original = getOriginal.applyAsInt(row);
+                    return haveSamePosition(
+                        columnLats[row],
+                        columnLons[row],
+                        columnLats[original],
+                        columnLons[original]);
+                  })
+              .toArray();
+      if (rows.length == ROLLED_HALO_WIDTH
+          && (rows[1] - rows[0] == 1 || rows[1] - rows[0] == rowCount - 1)
+          && Arrays.stream(rows)
+              .allMatch(
+                  row ->
+                      createEdgeAt(row).repeatsRow(createEdgeAt(getOriginal.applyAsInt(row)), 0))) {
+        Set<String> differingNames = new TreeSet<>();
+        for (int row : rows) {
+          // As at the fold, the later of two cells is removed, so that one of them always stays.
+          int original = getOriginal.applyAsInt(row);
+          createEdgeAt(Math.max(row, original))
+              .addCells(
+                  0,
+                  createEdgeAt(Math.min(row, original)),
+                  0,
+                  index -> index,
+                  elements,
+                  differingNames);
+        }
+        reportDifferences("cyclic halo", differingNames, warnings);
+        return;
+      }
+    }
+  }
+
+  /** Returns the last edge of the rows up to {@code row}. */
+  private TripolarFold createEdgeAt(int row) {
+    Shape shape = new Shape(tile.shape().layerCount(), row + 1, columnCount);
+    return new TripolarFold(
+        new TileData(shape, tile.lat(), tile.lon(), tile.time(), tile.variables()), false);
+  }
+
+  private double[] decodeColumn(PackedColumn variable, int column) {
+    Strides strides = variable.strides();
+    return variable.decodeValues(
+        strides.getElementIndex(0, 0, column), strides.row(), tile.shape().rowCount());
+  }
+
+  /** Constant positions, such as fill values, are no evidence. */
+  private boolean repeatsRow(TripolarFold origin, int originalDepth) {
+    long matchCount =
+        IntStream.range(1, columnCount)
+            .filter(
+                column ->
+                    haveSamePosition(0, column, origin, originalDepth, column)
+                        && (lats.length == 1 || !haveSamePosition(0, column, this, 1, column))
+                        && !haveSamePosition(0, column, this, 0, column - 1))
+            .count();
+    return matchCount > Math.max(2, columnCount / 4);
   }
 
   private static boolean variesByCell(PackedColumn column) {
@@ -284,10 +358,17 @@ public final class TripolarFold {
 
   private boolean haveSamePosition(
       int depth, int column, TripolarFold other, int otherDepth, int otherColumn) {
-    return Math.abs(lats[depth][column] - other.lats[otherDepth][otherColumn]) <= TOLERANCE_DEGREES
-        && Math.abs(
-                Math.IEEEremainder(lons[depth][column] - other.lons[otherDepth][otherColumn], 360))
-            <= TOLERANCE_DEGREES;
+    return haveSamePosition(
+        lats[depth][column],
+        lons[depth][column],
+        other.lats[otherDepth][otherColumn],
+        other.lons[otherDepth][otherColumn]);
+  }
+
+  private static boolean haveSamePosition(
+      double lat, double lon, double otherLat, double otherLon) {
+    return Math.abs(lat - otherLat) <= TOLERANCE_DEGREES
+        && Math.abs(Math.IEEEremainder(lon - otherLon, 360)) <= TOLERANCE_DEGREES;
   }
 
   private void addCells(

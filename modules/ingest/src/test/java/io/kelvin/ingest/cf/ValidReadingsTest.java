@@ -14,6 +14,7 @@ import static java.lang.Double.NaN;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.kelvin.core.KelvinException;
 import io.kelvin.format.PackedType;
@@ -21,6 +22,7 @@ import io.kelvin.format.TileData;
 import io.kelvin.ingest.Readings;
 import java.util.Arrays;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
@@ -86,6 +88,16 @@ class ValidReadingsTest {
         createTrack(10, 11, 327.67, 13).set("valid_range", FLOAT64, -180, 180), 10, 11, NaN, 13);
     assertLongitudes(
         createTrack(10, 11, -300, 13).set("valid_range", FLOAT64, -300, 60), 10, 11, 60, 13);
+  }
+
+  @Test
+  void refusesLongitudeCodeAmongScatteredPoints() {
+    double[] lons = new SplittableRandom(0).doubles(300, -180, 180).toArray();
+    lons[10] = -327.68;
+    String message = assertThrows(KelvinException.class, createTrack(lons)::read).getMessage();
+    assertTrue(message.contains("a position or a fill code"), message);
+    lons[10] = -180.5;
+    assertEquals(179.5, decode(createTrack(lons).read(), "lon")[10]);
   }
 
   @Test

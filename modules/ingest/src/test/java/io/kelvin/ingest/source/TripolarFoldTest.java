@@ -205,6 +205,21 @@ class TripolarFoldTest {
   }
 
   @Test
+  void keepsEachCellOnceBesideRolledHalo() {
+    int period = COLUMN_COUNT - 2;
+    for (int shift = 0; shift < COLUMN_COUNT; shift++) {
+      int[] originals = new int[ROW_COUNT * COLUMN_COUNT];
+      for (int cell = 0; cell < originals.length; cell++) {
+        originals[cell] = cell - cell % COLUMN_COUNT + (cell + shift) % COLUMN_COUNT % period;
+      }
+      assertArrayEquals(
+          Arrays.stream(originals).distinct().sorted().toArray(),
+          listKept(createTile(originals, Arrays.stream(originals).asDoubleStream()), originals),
+          "shift " + shift);
+    }
+  }
+
+  @Test
   void keepsCellsWithOtherValues() {
     int[] originals = createOriginals(1, -1);
     TileData tile = createTile(originals, IntStream.range(0, originals.length).asDoubleStream());
