@@ -6,3 +6,4 @@
 - **Fix.** An exact duplicate is replaced only if its conflict advises `--replace`. An inexact one counts as covered only if the upload has its variables, its coordinates and over half of its valid readings.
 - **Cost.** Such a revision needs `--tile-id`, or a deletion.
 - **Tests.** `test_member_replaces_no_tile_that_another_file_could_not`.
+- **A second tester (a model)** showed that the footprint, which the first fix took as coverage on another grid, ignores absent steps. Only valid partners count now, so a member with other positions needs `--tile-id`: `test_member_on_a_shifted_grid_replaces_no_tile`.

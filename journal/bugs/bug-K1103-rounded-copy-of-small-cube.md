@@ -6,3 +6,4 @@
 - **Fix.** The spacing is measured, as for [K974](bug-K974-narrow-series-refused.md).
 - **Cost.** Up to one more pass over the coordinates of such a tile, if the pair may share readings.
 - **Tests.** `TileComparerTest.roundedCopyOfALongSeriesOfFewPixelsSharesAllReadings`.
+- **A second tester (a model)** showed it for stations that report at different times. Two tiles with one position per time now get the full tolerance: `roundedCopyOfStationsWithAlternatingTimesSharesAllReadings`.

@@ -215,6 +215,20 @@ def test_member_replaces_no_tile_that_another_file_could_not(
     assert sum_by_day(client, tmp_path.name) == dict.fromkeys(range(10), PIXEL_COUNT)
 
 
+def test_member_on_a_shifted_grid_replaces_no_tile(client: kelvin.Client, tmp_path: Path) -> None:
+    def write_member(name: str, days: list[int], shift_degrees: float) -> Path:
+        axis = [0.1 * index + shift_degrees for index in range(40)]
+        coordinates = {"time": ("time", days, {"units": "days since 2026-01-01"}), "lat": axis, "lon": axis}
+        cube = xr.Dataset(coords=coordinates, attrs={"platform": "Terra", "instrument": "MODIS"})
+        cube["sst"] = (cube.time + cube.lat + cube.lon).drop_attrs(deep=False)
+        cube.to_netcdf(tmp_path / "member.nc")
+        return write_archive(tmp_path / name, tmp_path / "member.nc", "data.nc")
+
+    client.ingest("shifted_member", write_member("a.zip", list(range(10)), 0))
+    with pytest.raises(kelvin.IngestError, match="--tile-id and --replace"):
+        client.ingest("shifted_member", write_member("b.zip", [0, 9], 0.03), replace=True)
+
+
 def test_member_is_added_beside_that_of_another_source(client: kelvin.Client, tmp_path: Path) -> None:
     client.ingest("beside", write_series(tmp_path / "z.zip", range(1), 1))
     sources = [write_series(tmp_path / "a.zip", range(1, 2), 1), tmp_path / "z.zip"]

@@ -81,6 +81,17 @@ def test_finds_sidecar_beside_a_redirect_with_a_query(client: kelvin.Client, ser
         client.ingest("redirect_signed", f"{server.url}/latest.tif", **OPTIONS)
 
 
+def test_redirect_hides_no_sidecar_silently(client: kelvin.Client, server: FileServer) -> None:
+    write_scaled_raster(server.directory / "store/a.tif")
+    server.redirects["/a.tif"] = "/store/a.tif?X-Amz-Signature=1"
+    assert_scaled_and_then_skipped(client, "redirect_root", f"{server.url}/a.tif")
+
+    write_scaled_raster(server.directory / "store/scene")
+    server.redirects["/latest.tif"] = "/store/scene?version=3"
+    with pytest.warns(UserWarning, match="request to a service"):
+        client.ingest("redirect_service", f"{server.url}/latest.tif", **OPTIONS)
+
+
 def test_finds_sidecars_in_listing_of_bucket(
     client: kelvin.Client, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -30,7 +30,7 @@ final class DuplicateJudge {
    * Two duplicates.
    *
    * @param isCovered whether the first tile has a valid partner for over half of the valid readings
-   *     of {@code tile}, the second, or has them in its footprint if the match needs no partners
+   *     of {@code tile}, the second
    */
   record Duplicate(TileProfile tile, DuplicateMatch match, boolean isCovered) {}
 
@@ -158,8 +158,7 @@ final class DuplicateJudge {
         .flatMap(
             result ->
                 findMatch(first, second, result)
-                    .map(
-                        match -> new Duplicate(second, match, isCovered(match, result.getSecond())))
+                    .map(match -> new Duplicate(second, match, isCovered(result.getSecond())))
                     .or(
                         () ->
                             hasValidPartner(result) || result.getMayShareReadings()
@@ -249,13 +248,8 @@ final class DuplicateJudge {
         || compareIdentities(first, second).isPresent();
   }
 
-  private static boolean isCovered(DuplicateMatch match, TileComparison.Side side) {
-    float share =
-        switch (match) {
-          case NEAR_POSITIONS, SAME_GRANULE, SAME_INSTRUMENT -> side.getFootprintShare();
-          default -> side.getValidPartnerShare();
-        };
-    return !side.hasValidPartnerShare() || share > MAJORITY_SHARE;
+  private static boolean isCovered(TileComparison.Side side) {
+    return !side.hasValidPartnerShare() || side.getValidPartnerShare() > MAJORITY_SHARE;
   }
 
   /** Each part of the granule key counts only if both tiles state it. */

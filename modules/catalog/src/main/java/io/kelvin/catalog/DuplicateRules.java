@@ -268,7 +268,6 @@ final class DuplicateRules {
     boolean hasExtent =
         switch (duplicate.match()) {
           case UNREADABLE, REPEATED_READINGS -> false;
-          case NEAR_POSITIONS, SAME_GRANULE, SAME_INSTRUMENT -> true;
           default -> upload.bounds().contains(tile.bounds());
         };
     // A client replaces a covered tile of a member's name, so the conditions of findRemedy apply.

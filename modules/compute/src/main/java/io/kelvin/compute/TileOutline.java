@@ -203,7 +203,8 @@ record TileOutline(
   double computeValidToleranceDegrees(TileOutline other) {
     double spacingDegrees = Math.max(estimatePixelDegrees(), other.estimatePixelDegrees());
     double roundingDegrees = Math.max(computeRoundingDegrees(), other.computeRoundingDegrees());
-    return spacingDegrees == 0
+    boolean hasNoPixels = measuredPixelDegrees == 0 && other.measuredPixelDegrees == 0;
+    return spacingDegrees == 0 || hasNoPixels
         ? TOLERANCE_DEGREES
         : Math.min(
             TOLERANCE_DEGREES,

@@ -184,6 +184,27 @@ class TileComparerTest {
     assertEquals(36_000, countShared(storeTile(series), storeTile(copy)).getEqualCount());
   }
 
+  @Test
+  void roundedCopyOfStationsWithAlternatingTimesSharesAllReadings() {
+    Function<Double, Tile> storeStations =
+        shiftDegrees ->
+            storeTile(
+                new LatticeTile(
+                    Shape.ofPoints(6000),
+                    IntStream.range(0, 6000)
+                        .mapToObj(
+                            index ->
+                                new Reading(
+                                    45.56 + index % 2 * 7e-4 + shiftDegrees,
+                                    10,
+                                    1000L * index,
+                                    index,
+                                    1))
+                        .toList()));
+    assertEquals(
+        6000, countShared(storeStations.apply(0.0), storeStations.apply(3e-5)).getEqualCount());
+  }
+
   /** K972: of classes with shares of 10%, 75% and 15%, 59.5% are equal by chance. */
   @Test
   void chanceEqualCountFollowsFromTheValuesOfTheSharedReadings() {

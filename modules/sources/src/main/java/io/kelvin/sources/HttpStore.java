@@ -348,12 +348,14 @@ final class HttpStore implements AutoCloseable {
    */
   private static boolean isAddress(URI target, boolean isLast, URI previous) {
     boolean hasImageName = target.getRawPath().matches("(?i).*\\.tiff?(\\.\\w+)?");
-    if (target.getRawQuery() == null) {
+    if (!Urls.isSigned(target)) {
       return isLast || hasImageName;
     }
-    String directoryAndName = previous.getRawPath().replaceFirst(".*(/[^/]*/[^/]*)$", "$1");
-    return hasImageName
-        && !(Urls.isSigned(target) && target.getRawPath().endsWith(directoryAndName));
+    return hasImageName && !getDirectoryAndName(target).equals(getDirectoryAndName(previous));
+  }
+
+  private static String getDirectoryAndName(URI uri) {
+    return uri.getRawPath().replaceFirst(".*(/[^/]*/[^/]*)$", "$1");
   }
 
   private static String getLastSegment(String path) {

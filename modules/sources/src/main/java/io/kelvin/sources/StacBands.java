@@ -78,7 +78,7 @@ record StacBands(
    */
   private List<Map<String, Object>> alignDefinedBands() {
     List<Map<String, Object>> definedBands = listBands(definition);
-    List<Set<Object>> assetNames = listNameSets(asset);
+    List<Set<Object>> assetNames = listNameSets(findNamingOwner());
     List<Set<Object>> definedNames = listNameSets(definition);
     if (assetNames.isEmpty() || definedNames.size() != definedBands.size()) {
       return definedBands;
@@ -97,6 +97,19 @@ record StacBands(
       return alignedBands;
     }
     return isReordered ? List.of() : definedBands;
+  }
+
+  /** The item names the asset's bands if no asset lists any, and it permutes the collection's. */
+  private Map<String, Object> findNamingOwner() {
+    List<Set<Object>> itemNames = listNameSets(properties);
+    List<Set<Object>> definedNames = listNameSets(definition);
+    boolean isNamedByItem =
+        !itemNames.isEmpty()
+            && itemNames.size() == definedNames.size()
+            && itemNames.stream().noneMatch(names -> findBestMatches(names, definedNames).isEmpty())
+            && allAssets.stream()
+                .allMatch(other -> listNameSets(Json.asObject(other, "assets")).isEmpty());
+    return isNamedByItem ? properties : asset;
   }
 
   /** Several bands can have one common name, so those with the most equal names count. */
@@ -181,7 +194,7 @@ record StacBands(
 
   /** Returns the common name or else the name of each band; an empty string if it has neither. */
   List<String> listBandNames() {
-    return Stream.of(asset, definition)
+    return Stream.of(findNamingOwner(), definition)
         .flatMap(owner -> Stream.of(owner.get("bands"), owner.get("eo:bands")))
         .map(
             bands ->

@@ -338,6 +338,23 @@ class ListingsTest implements SourceListener {
   }
 
   @Test
+  void assignsScalesOfCollectionByBandNamesOfItem() {
+    String bands = "'bands': [{'name': 'nir'}, {'name': 'red'}]";
+    server.setText(
+        "/item", formatItem("a", "", bands, "{'rel': 'collection', 'href': 'collection'}"));
+    server.setText(
+        "/collection",
+        """
+        {'item_assets': {'red': {'bands': [{'name': 'red', 'raster:scale': 2},
+                                           {'name': 'nir', 'raster:scale': 3}]}}}
+        """);
+    readStac(server.getUrl() + "/item");
+    assertEquals(
+        List.of(3.0, 2.0), getAsset().bands().stream().map(SourceEntry.Band::scale).toList());
+    assertEquals(List.of("nir", "red"), getAsset().bandNames());
+  }
+
+  @Test
   void decodesLinkOfLocalItem(@TempDir Path directory) throws IOException {
     Path item =
         Files.writeString(
