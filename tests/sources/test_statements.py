@@ -67,6 +67,22 @@ def test_items_with_different_units_do_not_share_a_variable(client: kelvin.Clien
         client.ingest("units", stac=write_item(server, 2, **{"raster:bands": [{"unit": "degC"}]}))
 
 
+@pytest.mark.xfail(raises=pytest.fail.Exception, reason="K1107: a band of another name gets the collection's scale")
+def test_band_that_the_collection_lacks_gets_no_scale(client: kelvin.Client, server: FileServer) -> None:
+    write_raster(server.directory / "download/0", 10, 10)
+    url = write_item(server, 0, bands=[{"name": "red"}, {"name": "swir16"}])
+    item = json.loads((server.directory / "0.json").read_text()) | {"links": [{"rel": "collection", "href": "c.json"}]}
+    (server.directory / "0.json").write_text(json.dumps(item))
+    bands = [{"name": "red", "raster:scale": 2}, {"name": "nir", "raster:scale": 3}]
+    (server.directory / "c.json").write_text(json.dumps({"item_assets": {"red": {"bands": bands}}}))
+    try:
+        client.ingest("other_band", stac=url)
+    except kelvin.IngestError:
+        return
+    if sum_by_day(client, "other_band", "band_2") == {0: 330}:
+        pytest.fail("swir16 has the scale of nir")
+
+
 def test_time_from_name_precedes_layout_file(client: kelvin.Client, tmp_path: Path) -> None:
     path = write_raster(tmp_path / "ndvi_20260105.tif", 1)
     client.ingest("named", path, time_from_name="_%Y%m%d", layout={"time": "2026-01-01"})
