@@ -15,8 +15,13 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.security.SecureRandom;
+import java.util.HexFormat;
 import java.util.Locale;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A data directory that one process has locked. Its file {@code identity} has one line: {@code
@@ -29,7 +34,12 @@ public final class DataDirectory implements AutoCloseable {
   private static final String MAGIC = "kelvin-data";
   private static final String VERSION = "1";
 
+  private static final Pattern DISK_ID_LINE = Pattern.compile("kelvin-disk 1 ([0-9a-f]{16})");
+  private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
+
   private final FileChannel lockFile;
+  private final boolean isNew;
+  private final long diskId;
 
   /** Creates the directory if needed; refuses one that is in use or belongs to another node. */
   public DataDirectory(Path directory, NodeRole role, String nodeId) {
@@ -41,7 +51,11 @@ public final class DataDirectory implements AutoCloseable {
       try {
         lock(directory);
         String roleName = role.name().substring("NODE_ROLE_".length()).toLowerCase(Locale.ROOT);
+        isNew =
+            !Files.exists(directory.resolve("identity"))
+                && !Files.exists(directory.resolve("tiles"));
         checkIdentity(directory, String.join(" ", MAGIC, VERSION, roleName, nodeId));
+        diskId = role == NodeRole.NODE_ROLE_STORAGE ? loadDiskId(directory.resolve("disk-id")) : 0;
       } catch (IOException | RuntimeException failure) {
         lockFile.close();
         throw failure;
@@ -49,6 +63,16 @@ public final class DataDirectory implements AutoCloseable {
     } catch (IOException failure) {
       throw createError(directory, "is not usable: " + failure);
     }
+  }
+
+  /** Returns whether the directory had neither an identity nor tiles before this process. */
+  public boolean isNew() {
+    return isNew;
+  }
+
+  /** Returns the random id that tells a storage node's directories apart, or 0. */
+  public long getDiskId() {
+    return diskId;
   }
 
   /** Makes the contents of a file, or the entries of a directory, durable. */
@@ -94,6 +118,26 @@ public final class DataDirectory implements AutoCloseable {
       // A node in this process holds the lock.
     }
     throw createError(directory, "is in use by a running node");
+  }
+
+  /** A full or read-only disk must still serve its tiles, so a failure gives 0. */
+  private static long loadDiskId(Path file) {
+    try {
+      Matcher line = DISK_ID_LINE.matcher(ChecksummedLine.readLine(file).orElse(""));
+      if (line.matches()) {
+        return HexFormat.fromHexDigitsToLong(line.group(1));
+      }
+    } catch (IOException failure) {
+      LOG.warn("replacing the unreadable file {}: {}", file, failure.toString());
+    }
+    try {
+      long diskId = new SecureRandom().nextLong() | 1;
+      ChecksummedLine.writeLine(file, "kelvin-disk 1 " + HexFormat.of().toHexDigits(diskId));
+      return diskId;
+    } catch (IOException failure) {
+      LOG.warn("cannot write {}: {}", file, failure.toString());
+      return 0;
+    }
   }
 
   private static void checkIdentity(Path directory, String identity) throws IOException {

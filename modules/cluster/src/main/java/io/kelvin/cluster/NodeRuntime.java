@@ -54,6 +54,7 @@ public final class NodeRuntime implements AutoCloseable {
 
   private final NodeConfig config;
   private final Deque<AutoCloseable> resources = new ArrayDeque<>();
+  private final DataDirectory dataDirectory;
   private final long incarnation = new SecureRandom().nextLong() | 1;
   private final LoopAffinity affinity;
   private final IoThreads threads;
@@ -74,7 +75,8 @@ public final class NodeRuntime implements AutoCloseable {
           default -> COORDINATOR_BUFFER_BYTES;
         };
     try {
-      own(new DataDirectory(config.dataDirectory(), config.role(), config.nodeId()));
+      dataDirectory =
+          own(new DataDirectory(config.dataDirectory(), config.role(), config.nodeId()));
       // Sending is nearly all that a storage node does, so it has several threads for that.
       int threadCount =
           isStorage ? MAX_BULK_THREADS : Math.clamp(config.coreCount() / 2, 1, MAX_BULK_THREADS);
@@ -144,6 +146,8 @@ public final class NodeRuntime implements AutoCloseable {
         .setHost(config.host())
         .setRack(config.rack())
         .setIncarnation(incarnation)
+        .setDiskId(dataDirectory.getDiskId())
+        .setIsDiskNew(dataDirectory.isNew())
         .setMemoryBudgetBytes(isCompute ? config.memoryBudgetBytes() : 0)
         .setMaxStateBytes(isCompute ? config.stateBytes() : 0)
         .setCoreCount(config.coreCount())

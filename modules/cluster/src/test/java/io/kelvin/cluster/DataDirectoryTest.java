@@ -1,5 +1,8 @@
 package io.kelvin.cluster;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -34,6 +37,24 @@ class DataDirectoryTest {
     assertRefused("s2", "corrupt");
     Files.writeString(file, "");
     assertRefused("s1", "corrupt");
+  }
+
+  @Test
+  void keepsItsDiskIdUnlessThatIsCorrupt() throws IOException {
+    long diskId;
+    try (DataDirectory first = open("s1")) {
+      assertTrue(first.isNew());
+      diskId = first.getDiskId();
+    }
+    try (DataDirectory second = open("s1")) {
+      assertFalse(second.isNew());
+      assertEquals(diskId, second.getDiskId());
+    }
+    Files.writeString(directory.resolve("disk-id"), "x");
+    try (DataDirectory third = open("s1")) {
+      assertNotEquals(diskId, third.getDiskId());
+      assertNotEquals(0, third.getDiskId());
+    }
   }
 
   private DataDirectory open(String nodeId) {

@@ -174,6 +174,11 @@ final class FakeNode {
     start();
   }
 
+  void startWithDisk(long diskId, boolean isNew) {
+    info = info.toBuilder().setDiskId(diskId).setIsDiskNew(isNew).build();
+    start();
+  }
+
   boolean isRunning() {
     return isRunning;
   }

@@ -34,6 +34,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Catalogs that meet the nodes of another cluster, or of another side of a restore. */
@@ -347,6 +348,20 @@ class LineageTest {
     assertTrue(Collections.disjoint(late.tiles, unknownIds));
   }
 
+  @ParameterizedTest
+  @CsvSource({"2, false, true", "1, false, false", "2, true, false"})
+  void onlyAnotherUsedDiskOfThisGenerationEndsAConfirmation(
+      long diskId, boolean isNew, boolean isKeptExpected) throws IOException {
+    cluster = new TestCluster(4, 1, 2, 1, TestCluster.REPAIR_GRACE_MILLIS, FeatureLevels.LATEST);
+    FakeNode late = cluster.storageNodes.getFirst();
+    Set<Long> unknownIds = new HashSet<>();
+    returnDisk(late, unknownIds);
+    late.startWithDisk(diskId, isNew);
+    cluster.loop.runFor(COLLECTION_MILLIS);
+    assertEquals(Node.State.LIVE, cluster.getState(late));
+    assertEquals(isKeptExpected, late.tiles.containsAll(unknownIds));
+  }
+
   @Test
   void diskThatItsNodeLackedAtAConfirmationIsRefusedBeforeAnUpgrade() throws IOException {
     cluster = new TestCluster(4, 1);
@@ -388,7 +403,7 @@ class LineageTest {
     late.tiles.stream().filter(blobId -> !knownIds.contains(blobId)).forEach(unknownIds::add);
     assertNotEquals(Set.of(), unknownIds);
     late.tiles.clear();
-    late.start();
+    late.startWithDisk(1, true);
     restoreBackup(backup);
     cluster.await(enableCollection(8));
     cluster.loop.runFor(COLLECTION_MILLIS);

@@ -83,8 +83,9 @@ final class StacCollections {
   /** Some servers send an error with status 200. Before STAC 1.0, a collection had no type. */
   private static Map<String, Object> fetchCollection(SourceFile file) {
     Map<String, Object> document = StacReader.fetchDocument(file);
-    if (!"Collection".equals(document.get("type"))
-        && Stream.of("item_assets", "stac_version").noneMatch(document::containsKey)) {
+    if (document.containsKey("type")
+        ? !"Collection".equals(document.get("type"))
+        : Stream.of("item_assets", "stac_version").noneMatch(document::containsKey)) {
       throw new KelvinException(
           ErrorCode.INVALID_INPUT, file.getLocation() + " is no STAC collection");
     }

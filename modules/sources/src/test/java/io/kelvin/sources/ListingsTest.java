@@ -313,6 +313,15 @@ class ListingsTest implements SourceListener {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"Catalog", "Feature"})
+  void reportsLinkedCollectionThatIsAnotherDocument(String type) {
+    server.setText("/item", formatItem("a", "", "", "{'rel': 'collection', 'href': 'collection'}"));
+    server.setText("/collection", "{'type': '" + type + "', 'stac_version': '1.0.0'}");
+    readStac(server.getUrl() + "/item");
+    assertTrue(getAsset().collectionFailure() != null);
+  }
+
+  @ParameterizedTest
   @CsvSource({
     "red nir,  '[2.0, 3.0]',   false",
     "nir red,  '[3.0, 2.0]',   false",

@@ -142,13 +142,14 @@ public record LeaderServices(
   CompletableFuture<HeartbeatResponse> handleHeartbeat(HeartbeatRequest request) {
     term.checkNotHalted(ErrorCode.UNAVAILABLE);
     Optional<Lineage> assignment = lineageCheck.findAssignment(request);
+    CompletableFuture<?> withdrawal = lineageCheck.withdrawConfirmation(request);
     if (assignment.isPresent()) {
-      return lineageCheck
-          .withdrawConfirmation(request)
-          .thenApply(_ -> HeartbeatResponse.newBuilder().setLineage(assignment.get()).build());
+      return withdrawal.thenApply(
+          _ -> HeartbeatResponse.newBuilder().setLineage(assignment.get()).build());
     }
     return rollbackCheck
         .checkPosition(request.getInfo().getNodeId(), request.getCatalogPosition())
+        .thenCompose(_ -> withdrawal)
         .thenCompose(_ -> membership.acceptHeartbeat(request))
         .thenCompose(
             node ->

@@ -10,6 +10,7 @@ import io.kelvin.protocol.proto.EnableCollection;
 import io.kelvin.protocol.proto.FeatureRange;
 import io.kelvin.protocol.proto.HeartbeatRequest;
 import io.kelvin.protocol.proto.Lineage;
+import io.kelvin.protocol.proto.NodeInfo;
 import io.kelvin.protocol.proto.NodeRole;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -82,16 +83,16 @@ public final class LineageCheck {
   }
 
   /**
-   * Completes once the sender of {@code heartbeat} may record its assigned lineage. A confirmation
+   * Completes once the sender of {@code heartbeat} may record a lineage or register. A confirmation
    * of enable-collection names nodes, but has counted only the files that they had then.
    */
   public CompletableFuture<?> withdrawConfirmation(HeartbeatRequest heartbeat) {
-    if (heartbeat.getSampleBlobIdsCount() == 0
-        || catalog.getLineage().getEarlierGenerationIdsCount() == 0
-        || catalog
+    if (catalog
             .findNode(heartbeat.getInfo().getNodeId())
             .filter(node -> catalog.isNodeConfirmed(node.getNodeNumber()))
-            .isEmpty()) {
+            .filter(node -> hasOtherFiles(heartbeat, node.getInfo()))
+            .isEmpty()
+        || catalog.getLineage().getEarlierGenerationIdsCount() == 0) {
       return CompletableFuture.completedFuture(null);
     }
     if (catalog.getFeatureLevel() < FeatureLevels.CONFIRMATION_WITHDRAWAL) {
@@ -107,6 +108,16 @@ public final class LineageCheck {
     return term.submit(
         Command.newBuilder()
             .setEnableCollection(EnableCollection.newBuilder().setWithdrawsConfirmation(true)));
+  }
+
+  /** Release 0.6.0 states no disk id. A node samples its files only while it has no lineage. */
+  private static boolean hasOtherFiles(HeartbeatRequest heartbeat, NodeInfo registered) {
+    NodeInfo info = heartbeat.getInfo();
+    return heartbeat.getSampleBlobIdsCount() > 0
+        || (registered.getDiskId() != 0
+            && info.getDiskId() != 0
+            && info.getDiskId() != registered.getDiskId()
+            && !info.getIsDiskNew());
   }
 
   private KelvinException createRefusal(HeartbeatRequest heartbeat, String reason) {
