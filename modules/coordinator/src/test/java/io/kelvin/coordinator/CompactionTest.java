@@ -45,6 +45,7 @@ final class CompactionTest {
   private FakeCompactor compactor;
   private int featureLevel = FeatureLevels.SEGMENTS;
   private int tileCount;
+  private int chunksPerTile = 1;
 
   @AfterEach
   void checkDeletions() {
@@ -64,6 +65,32 @@ final class CompactionTest {
     assertOnlyRecordedFilesAreStored();
     assertNull(compactDataset().error());
     assertEquals(5, compactor.countBuildRequests());
+  }
+
+  /** K1024. Each tile is estimated at 2 MB, so a sixth of the heap of 32 MiB holds two. */
+  @Test
+  void limitsTheRunningBatchesToAFractionOfTheHeap() {
+    chunksPerTile = 20_000;
+    startCluster(false, AMPLE_SPACE_BYTES, 6);
+    compactor.changeResult =
+        (request, result) -> {
+          CompactionTaskResult.Builder changed = result.toBuilder();
+          if (request.hasPlan()) {
+            for (SegmentGroup.Builder group : changed.getPlanBuilder().getGroupsBuilderList()) {
+              for (int range = 0; range < group.getSegments(0).getChunkCountsCount(); range++) {
+                group.getSegmentsBuilder(0).setChunkCounts(range, chunksPerTile);
+              }
+            }
+          }
+          return changed.build();
+        };
+
+    startSlowBuilds();
+    assertEquals(List.of(2), listBatchFileCounts());
+
+    assertEquals(new CompactionStatus(true, 0, 0, 3, null, null), compactDataset());
+    assertEquals(List.of(2, 2, 2), listBatchFileCounts());
+    assertOnlyRecordedFilesAreStored();
   }
 
   @Test
@@ -680,6 +707,13 @@ final class CompactionTest {
             .toList());
   }
 
+  private List<Integer> listBatchFileCounts() {
+    return compactor.requests.stream()
+        .filter(request -> request.hasPlan())
+        .map(request -> request.getInputsCount())
+        .toList();
+  }
+
   private void runElections(int electionCount, long termMillis) {
     for (int election = 1; election <= electionCount; election++) {
       cluster.electLeader(election % 3);
@@ -708,9 +742,9 @@ final class CompactionTest {
           cluster.createUpload("tile-" + tileCount++, "00").toBuilder().setKeepBoth(true).build();
       CommitUploadRequest commit =
           cluster.writeCopies(upload, cluster.await(cluster.placeTile(upload)));
-      cluster.await(
-          cluster.callLeader(
-              LeaderMethods.COMMIT_UPLOAD, commit.toBuilder().setPositionHash(tileCount).build()));
+      CommitUploadRequest.Builder request = commit.toBuilder().setPositionHash(tileCount);
+      request.getSectionsBuilder(0).setChunkCount(chunksPerTile);
+      cluster.await(cluster.callLeader(LeaderMethods.COMMIT_UPLOAD, request.build()));
     }
   }
 

@@ -11,10 +11,16 @@ import java.util.stream.Collectors;
  * Divides the files of a dataset that are due into disjoint batches. A pure function.
  *
  * @param maxBatchBytes is exceeded only by a batch of one file
+ * @param memory its limit too is exceeded only by a batch of one file
  * @param quietVersion a period's tiles are due if none is later than this version
  * @param overdueVersion or if one is this old; so is a segment of this age with purged members
  */
-record BatchChooser(long periodMillis, long maxBatchBytes, long quietVersion, long overdueVersion) {
+record BatchChooser(
+    long periodMillis,
+    long maxBatchBytes,
+    BatchMemory memory,
+    long quietVersion,
+    long overdueVersion) {
   /** Bounds the plan, and the swap: that has at most one member of 10 bytes for each chunk. */
   static final int MAX_CHUNK_COUNT = 400_000;
 
@@ -92,7 +98,7 @@ record BatchChooser(long periodMillis, long maxBatchBytes, long quietVersion, lo
   /** Returns the file's share of the limit of a batch that it takes most of. */
   private double getLoad(InputFile file) {
     return Math.max(
-        (double) file.length() / maxBatchBytes,
+        Math.max((double) file.length() / maxBatchBytes, memory.getLoad(file)),
         Math.max((double) file.chunkCount() / MAX_CHUNK_COUNT, 1.0 / MAX_FILE_COUNT));
   }
 

@@ -50,6 +50,9 @@ public final class Compaction {
             replication.getSegmentPlacement(),
             new TaskSlots(term, membership, admission),
             new SpaceBudget(term, replication.getSegmentPlacement()),
+            new BatchMemory(
+                term.getOptions().getMemory(),
+                term.getOptions().compaction().shape().getSegmentBytes()),
             new VersionClock(term));
     earlierBatches.addAll(BatchRecord.listRecords(term));
     earlierBatches.forEach(batch -> context.placement().holdCompactionId(batch.getCompactionId()));

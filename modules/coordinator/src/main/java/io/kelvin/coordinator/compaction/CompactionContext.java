@@ -14,6 +14,7 @@ record CompactionContext(
     SegmentPlacement placement,
     TaskSlots slots,
     SpaceBudget space,
+    BatchMemory memory,
     VersionClock versions) {
 
   CompactionOptions getOptions() {

@@ -138,6 +138,9 @@ final class DatasetCompactor {
     while (!pendingBatches.isEmpty() && runningBatches.size() < MAX_RUNNING_BATCH_COUNT) {
       waitingReason = context.space().findObstacle(pendingBatches.getFirst()).orElse(null);
       if (waitingReason == null) {
+        if (!context.memory().canStartBatch(pendingBatches.getFirst())) {
+          return;
+        }
         startBatch(new BatchRun(context, dataset, pendingBatches.removeFirst(), Set.of()));
       } else if (context.space().exceedsFreeSpace(pendingBatches.getFirst())) {
         pendingBatches.clear();
@@ -230,7 +233,11 @@ final class DatasetCompactor {
     return urgentFiles.isEmpty()
         ? chooser.chooseBatches(files)
         : new BatchChooser(
-                chooser.periodMillis(), chooser.maxBatchBytes(), Long.MAX_VALUE, Long.MAX_VALUE)
+                chooser.periodMillis(),
+                chooser.maxBatchBytes(),
+                chooser.memory(),
+                Long.MAX_VALUE,
+                Long.MAX_VALUE)
             .chooseBatches(urgentFiles);
   }
 
@@ -240,6 +247,7 @@ final class DatasetCompactor {
     return new BatchChooser(
         options.periodMillis(),
         Math.clamp((long) maxBatchBytes, 1, context.space().getMaxBatchBytes()),
+        context.memory(),
         served == null ? versions.getVersionOfAge(options.quietMillis()) : served.maxVersion(),
         served == null ? versions.getVersionOfAge(options.maxDelayMillis()) : served.maxVersion());
   }
@@ -283,10 +291,12 @@ final class DatasetCompactor {
 
   private void watchBatch(BatchRun batch, CompletableFuture<Void> completion) {
     runningBatches.add(batch);
+    context.memory().reserveHeap(batch.getFiles());
     long startMillis = term.getMillis();
     completion.whenCompleteAsync(
         (_, failure) -> {
           runningBatches.remove(batch);
+          context.memory().releaseHeap(batch.getFiles());
           if (term.hasEnded()) {
             return;
           }

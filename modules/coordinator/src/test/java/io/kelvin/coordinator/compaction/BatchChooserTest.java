@@ -3,6 +3,7 @@ package io.kelvin.coordinator.compaction;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.kelvin.protocol.CoordinatorMemory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -46,6 +47,27 @@ final class BatchChooserTest {
             createTile(2, 3 * MAX_BATCH_BYTES, 0),
             manyChunks,
             createTile(4, 10, 0)));
+  }
+
+  /** K1024. A swap of all these tiles has 7,500 segments, which exhausted a heap of 64 MiB. */
+  @Test
+  void limitsTheSegmentsOfABatchOnlyOnASmallHeap() {
+    List<InputFile> tiles =
+        LongStream.range(0, 6_000)
+            .mapToObj(id -> new InputFile(id, id, 100 << 10, 16, 0, 0, false, 100 << 10))
+            .toList();
+    assertEquals(6, countBatches(tiles, 64 << 20, 80 << 10));
+    assertEquals(2, countBatches(tiles, 64 << 20, 128 << 20));
+    assertEquals(1, countBatches(tiles, 512 << 20, 80 << 10));
+  }
+
+  @Test
+  void keepsTheLargestBatchWholeOnTheDefaultHeap() {
+    List<InputFile> tiles =
+        LongStream.range(0, 15_900)
+            .mapToObj(id -> new InputFile(id, id, 1 << 20, 25, 0, 0, false, 1 << 20))
+            .toList();
+    assertEquals(1, countBatches(tiles, CoordinatorMemory.DEFAULT_HEAP_BYTES, 1));
   }
 
   @Test
@@ -94,8 +116,20 @@ final class BatchChooserTest {
     assertTrue(amplification <= Math.log(tileCount) / Math.log(2), "got " + amplification);
   }
 
+  private static int countBatches(List<InputFile> files, long heapBytes, long segmentBytes) {
+    BatchMemory memory = new BatchMemory(new CoordinatorMemory(heapBytes), segmentBytes);
+    return new BatchChooser(PERIOD_MILLIS, Long.MAX_VALUE, memory, Long.MAX_VALUE, Long.MAX_VALUE)
+        .chooseBatches(files)
+        .size();
+  }
+
   private static BatchChooser createChooser(long quietVersion, long overdueVersion) {
-    return new BatchChooser(PERIOD_MILLIS, MAX_BATCH_BYTES, quietVersion, overdueVersion);
+    return new BatchChooser(
+        PERIOD_MILLIS,
+        MAX_BATCH_BYTES,
+        new BatchMemory(new CoordinatorMemory(CoordinatorMemory.DEFAULT_HEAP_BYTES), 64 << 20),
+        quietVersion,
+        overdueVersion);
   }
 
   private static InputFile createTile(long version, long length, long timeMillis) {
