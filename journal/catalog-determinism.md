@@ -30,7 +30,7 @@ position, and one that lacks a position resigns for a member that has it.
 | Have Ratis install a snapshot | Not possible for a member that has the log |
 | Stream a member's state, and skip the entries that it includes | Chosen. The member stores entries and votes meanwhile |
 
-A first test let the diverged member have the longest log while transfers were blocked, and no leader was elected. That remains a limit of K711.
+A first test let the diverged member have the longest log while transfers were blocked, and no leader was elected. That was a limit of K711, until [K1261](bugs/bug-K1261-diverged-member-blocks-election.md).
 
 ## Measured
 

@@ -6,7 +6,7 @@
 - **Fix.** From level 6 the leader logs a digest. A member whose own differs discards its state, stops standing, and copies another member's. A halted
   leader resigns for a member that has the missing version. See [the decision](../catalog-determinism.md).
 - **Limits.** If the leader fails before any healthy member has applied the entry with the digest, and the diverged member has the longest log, no
-  leader is elected until it returns.
+  leader was elected until it returned. [K1261](bug-K1261-diverged-member-blocks-election.md) has fixed that.
 - **Cost.** One pass over the tiles when the level rises, and at most two empty log entries a second.
 - **Tests.** `DivergenceTest`, `DivergedLogTest.differenceFromBeforeTheUpgradeShowsInTheDigest` and
   `CatalogBackupTest.leaderWhoseCatalogHasDivergedYieldsToOneThatHasEveryVersion`.

@@ -53,6 +53,9 @@ import org.jspecify.annotations.Nullable;
 final class TransportRpc implements RaftServerRpc, ServerFactory {
   private static final long SNAPSHOT_CHUNK_TIMEOUT_MILLIS = 30_000;
 
+  /** Long enough for an election, and for the replication of a few entries. */
+  private static final long HANDOVER_MILLIS = 5_000;
+
   private interface BlockingHandler {
     AbstractMessage handle(ByteBuffer request) throws IOException;
   }
@@ -72,6 +75,7 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
       Executors.newCachedThreadPool(Thread.ofPlatform().name("raft-rpc-", 0).daemon().factory());
   private volatile @Nullable SafetyGuard guard;
   private volatile long suspensionEndNanos = System.nanoTime();
+  private volatile long leaderContactNanos = System.nanoTime();
 
   TransportRpc(
       RaftOptions options,
@@ -115,6 +119,17 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
   /** A member whose state has diverged stays suspended until it has another's. */
   boolean areCallsSuspended() {
     return digests.hasDiverged() || System.nanoTime() - suspensionEndNanos < 0;
+  }
+
+  /**
+   * Returns whether a member that has diverged may make Raft's calls nevertheless. If its log is
+   * the longest, no other can be elected, or reach the state that it needs. Without a leader it
+   * therefore stands and replicates in every second period, and leaves the others to its peers. It
+   * serves nothing meanwhile, since {@link #areCallsSuspended} remains true.
+   */
+  private boolean isHandingOverLog() {
+    long leaderlessMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - leaderContactNanos);
+    return digests.hasDiverged() && leaderlessMillis / HANDOVER_MILLIS % 2 == 1;
   }
 
   private void registerHandler(Method<BytesValue, BytesValue> method, BlockingHandler handler) {
@@ -161,6 +176,7 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
             || getGuard().getTerm() > request.getLeaderTerm());
     AppendEntriesReplyProto reply = getGuard().handleAppendEntries(request);
     if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
+      leaderContactNanos = System.nanoTime();
       replicationMonitor.recordLeaderCommit(request.getLeaderCommit());
     }
     return reply;
@@ -271,7 +287,7 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
       AbstractMessage request,
       long callTimeoutMillis)
       throws IOException {
-    if (areCallsSuspended()) {
+    if (areCallsSuspended() && !isHandingOverLog()) {
       throw new CallException("coordinator " + options.selfId() + " has resigned");
     }
     String address = getAddress(header.getReplyId().toStringUtf8());

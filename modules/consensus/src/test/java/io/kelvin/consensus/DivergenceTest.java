@@ -19,6 +19,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Members whose states differ although their logs are equal. */
 class DivergenceTest {
@@ -100,6 +102,33 @@ class DivergenceTest {
       group.setIsolated("a", false);
       assertEquals(List.of("first", "second"), group.waitForAgreement());
       TestGroup.waitUntil("b is ready", diverged::isReady);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void leaderIsElectedIfOnlyTheMemberThatDiffersHasTheLatestEntries(boolean areTransfersDropped) {
+    try (TestGroup group = new TestGroup(directory, "a", "b", "c")) {
+      group.blockCandidacy("b");
+      group.blockCandidacy("c");
+      group.startAll();
+      group.setStateTransfersDropped(true);
+      group.setIsolated("c", true);
+      Member diverged = group.getMember("b");
+      corruptState(diverged);
+      group.commit("first");
+      publishDigestsUntil(group, () -> diverged.getValues().isEmpty());
+
+      group.stopMember("a");
+      group.setIsolated("c", false);
+      group.setStateTransfersDropped(areTransfersDropped);
+      group.allowCandidacy("b");
+      group.allowCandidacy("c");
+
+      assertEquals(List.of("first"), group.waitForLeader().getValues());
+      group.setStateTransfersDropped(false);
+      group.commit("second");
+      assertEquals(List.of("first", "second"), group.waitForAgreement());
     }
   }
 
