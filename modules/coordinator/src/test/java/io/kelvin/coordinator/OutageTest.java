@@ -64,6 +64,17 @@ class OutageTest {
   }
 
   @Test
+  void requestsThatOneBarrierReleasesAreLocatedInLaterEvents() {
+    cluster.ingestTiles(1);
+    long blobId = cluster.getLiveTiles().getFirst().getBlobId();
+    LocateTilesRequest request = LocateTilesRequest.newBuilder().addBlobIds(blobId).build();
+    CompletableFuture<LocateTilesResponse> response =
+        cluster.getLeader().replication().locateTilesInSteps(request);
+    assertFalse(response.isDone());
+    assertEquals(cluster.getLeader().replication().locateTiles(request), cluster.await(response));
+  }
+
+  @Test
   void allDisksOfAPowerCutAreListedAtOnce() {
     TestCluster large = createCluster(40);
     large.ingestTiles(TILE_COUNT);

@@ -202,7 +202,7 @@ public final class Replication {
   public CompletableFuture<LocateTilesResponse> locateTilesInSteps(LocateTilesRequest request) {
     LocateTilesResponse.Builder response = LocateTilesResponse.newBuilder();
     List<Long> blobIds = request.getBlobIdsList();
-    return term.runRead(
+    return term.enqueueRead(
         () -> {
           int start = response.getTilesCount();
           int end = Math.min(blobIds.size(), start + LOCATED_FILES_PER_STEP);

@@ -250,6 +250,13 @@ public final class LeaderTerm {
     return reads.runRead(read);
   }
 
+  /**
+   * As {@link #runRead}, but defers the first step, for reads that one barrier releases together.
+   */
+  public <T> CompletableFuture<T> enqueueRead(Catalog.StepwiseRead<T> read) {
+    return reads.enqueueRead(read);
+  }
+
   /** Completes after the work that is already queued on the event loop. */
   public CompletableFuture<Void> yieldLoop() {
     return CompletableFuture.runAsync(this::checkNotEnded, getLoop());

@@ -3,9 +3,9 @@ package io.kelvin.coordinator.term;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.kelvin.catalog.Catalog.StepwiseRead;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
-import io.kelvin.fakes.KnownBugs;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,10 +41,15 @@ class ReadQueueTest {
   @Test
   void readsOfOneEventDoNotAllRunInIt() {
     for (int index = 0; index < 1_000; index++) {
-      startRead("read-" + index, 1);
+      queue.enqueueRead(createRead("read-" + index, 1 + index % 3));
     }
-    KnownBugs.expectFailure(
-        "K1023", totalStepCount == 1_000, "one event has run the first steps of 1,000 reads");
+    assertEquals(0, totalStepCount);
+    while (!events.isEmpty()) {
+      int previousCount = totalStepCount;
+      events.remove().run();
+      assertTrue(totalStepCount - previousCount <= ReadQueue.MAX_FIRST_STEP_COUNT);
+    }
+    assertEquals(1_000, endedNames.size());
   }
 
   @Test
@@ -68,15 +73,18 @@ class ReadQueueTest {
   }
 
   private CompletableFuture<String> startRead(String name, int stepCount) {
+    return queue.runRead(createRead(name, stepCount));
+  }
+
+  private StepwiseRead<String> createRead(String name, int stepCount) {
     int[] remainingCount = {stepCount};
-    return queue.runRead(
-        () -> {
-          totalStepCount++;
-          if (--remainingCount[0] > 0) {
-            return Optional.empty();
-          }
-          endedNames.add(name);
-          return Optional.of(name);
-        });
+    return () -> {
+      totalStepCount++;
+      if (--remainingCount[0] > 0) {
+        return Optional.empty();
+      }
+      endedNames.add(name);
+      return Optional.of(name);
+    };
   }
 }
