@@ -51,4 +51,4 @@ Result packs have no new format, so nothing there depends on the level. A restor
 - Releases before 0.6.0 cannot run with any other. `upgrade/test_rolling_upgrade` runs 0.6.0 beside this build, without load; under load the rolling upgrade is tested with one build and two caps.
 - `raft/log-identity` is rewritten at the first start, whatever the level, so there is no downgrade even at level 1.
 - At level 1, drivers still write kept states, which no record describes.
-- If all old nodes are down for longer than their timeout, the level rises without them.
+- If all old nodes are down for longer than the outage timeout, the level rises without them. Until [K1260](bugs/bug-K1260-level-rises-in-outage.md), it did so once they were dead.

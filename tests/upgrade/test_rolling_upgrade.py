@@ -1,6 +1,7 @@
 """The rolling upgrade of docs/operations.md, in which the previous release and this build form one cluster."""
 
 import signal
+import time
 from pathlib import Path
 
 import xarray as xr
@@ -42,3 +43,23 @@ def test_mixed_cluster_ingests_compacts_and_queries(
         assert_tiles(client, release_data)
         for dataset in ("mixed", "unmixed"):
             xr.testing.assert_equal(client.query(create_query(dataset, cache=False)), expected)
+
+
+def test_old_nodes_that_return_late_from_an_outage_are_accepted(
+    cluster: LocalCluster, release_cluster: LocalCluster, release_data: ReleaseData, release_commit: str, tmp_path: Path
+) -> None:
+    coordinator_ids, old_node_ids = _NODE_IDS[:3], _NODE_IDS[3:]
+    with release_cluster.run_nodes("--set", "max_feature_level=") as client:
+        ingest_files(release_cluster, "outage", write_granule(tmp_path, "raster", 1))
+        expected = client.query(create_query("outage"))
+        for node_id in coordinator_ids:
+            cluster.kill_processes([cluster.list_process_ids()[node_id]], signal.SIGTERM)
+            cluster.start_nodes([node_id])
+        process_ids = cluster.list_process_ids()
+        cluster.kill_processes([process_ids[node_id] for node_id in old_node_ids])
+        # The leader declares every node dead after at most 14 s of silence.
+        time.sleep(20)
+        assert cluster.get_status()["feature_level"] == SEGMENT_FEATURE_LEVELS[release_commit]
+        release_cluster.start_nodes(old_node_ids)
+        xr.testing.assert_equal(client.query(create_query("outage", cache=False)), expected)
+        assert_stored_results(client, release_data)

@@ -18,15 +18,19 @@ import io.kelvin.coordinator.restore.RebuiltCatalog;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.fakes.FakeNetwork;
+import io.kelvin.fakes.KnownBugs;
 import io.kelvin.protocol.BackupFileName;
 import io.kelvin.protocol.BackupMethods;
 import io.kelvin.protocol.FeatureLevels;
 import io.kelvin.protocol.proto.Command;
 import io.kelvin.protocol.proto.CommandRecord;
 import io.kelvin.protocol.proto.LayoutRecord;
+import io.kelvin.protocol.proto.PutUser;
 import io.kelvin.protocol.proto.RemoveUser;
 import io.kelvin.protocol.proto.RequestReply;
 import io.kelvin.protocol.proto.TileAcknowledgement;
+import io.kelvin.protocol.proto.UserRecord;
+import io.kelvin.protocol.proto.UserRole;
 import io.kelvin.protocol.proto.WriteBackupRequest;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -382,6 +386,67 @@ class CatalogBackupTest {
     cluster.ingestTiles(1);
     RebuiltCatalog rebuilt = rebuildWithout(cluster.storageNodes.subList(0, 2));
     assertTrue(rebuilt.findIncompleteness().orElseThrow().contains("[storage-0, storage-1]"));
+  }
+
+  @Test
+  void backupIsKnownToBeCompleteWhileOneOfThreeRacksIsDown() throws IOException {
+    startClusterWithRacks();
+    long version = cluster.ingestTiles(1).getFirst().getVersion();
+
+    RebuiltCatalog rebuilt = rebuildWithout(cluster.storageNodes.subList(0, 2));
+
+    assertEquals(version, rebuilt.catalog().getVersion());
+    KnownBugs.expectFailure(
+        "K1262", rebuilt.findIncompleteness().isPresent(), "a complete backup is not known as one");
+  }
+
+  @Test
+  void backupWithoutTheRackThatAloneTookAChangeIsNotComplete() throws IOException {
+    startClusterWithRacks();
+    cluster.storageNodes.subList(2, 6).forEach(FakeNode::kill);
+    cluster.loop.runFor(20_000);
+    long version = cluster.ingestTiles(1).getFirst().getVersion();
+
+    RebuiltCatalog rebuilt = rebuildWithout(cluster.storageNodes.subList(0, 2));
+
+    assertEquals(version - 1, rebuilt.catalog().getVersion());
+    assertEquals(version - 1, rebuilt.latestKnownVersion());
+    assertTrue(rebuilt.findIncompleteness().isPresent());
+  }
+
+  /** Starts three racks of two consecutive storage nodes. */
+  private void startClusterWithRacks() {
+    startCluster(
+        new TestCluster(0, 1, 2, 1, TestCluster.REPAIR_GRACE_MILLIS, FeatureLevels.LATEST),
+        BUFFER_BYTES);
+    for (int index = 0; index < 6; index++) {
+      startNode(cluster.addStorageNode("host-" + index, "rack-" + index / 2));
+    }
+    cluster.loop.runFor(INTERVAL_MILLIS);
+  }
+
+  @Test
+  void tokenStaysRevokedAfterTheRestoreOfAnEarlierBackup() throws IOException {
+    startClusterAtLatestLevel(3);
+    UserRecord.Builder user =
+        UserRecord.newBuilder()
+            .setName("ada")
+            .setRole(UserRole.USER_ROLE_QUERY)
+            .setTokenHash(CatalogState.hashToken("token"));
+    cluster.await(
+        cluster
+            .getLeader()
+            .term()
+            .submit(Command.newBuilder().setPutUser(PutUser.newBuilder().setUser(user))));
+    byte[] backup = encode(cluster.catalog);
+    cluster.await(revokeUser());
+    assertTrue(rebuildWithout(List.of()).catalog().findUserByToken("token").isEmpty());
+
+    cluster.restoreBackup(backup, directory);
+    cluster.loop.runFor(INTERVAL_MILLIS);
+
+    KnownBugs.expectFailure(
+        "K1263", cluster.catalog.findUserByToken("token").isPresent(), "a revoked token is valid");
   }
 
   @Test

@@ -6,6 +6,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.kelvin.catalog.CatalogState;
 import io.kelvin.coordinator.membership.Node;
+import io.kelvin.coordinator.term.AbsenceTimeouts;
+import io.kelvin.coordinator.term.CompactionOptions;
 import io.kelvin.coordinator.term.LeaderOptions;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.protocol.FeatureLevels;
@@ -25,7 +27,9 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class FeatureLevelTest {
-  private final TestCluster cluster = new TestCluster(0, 0);
+  private static final long OUTAGE_MILLIS = 600_000;
+
+  private TestCluster cluster = new TestCluster(0, 0);
 
   @Test
   void newClusterStartsAtTheHighestAllowedLevelAndRefusesANodeBelowIt() {
@@ -58,6 +62,41 @@ class FeatureLevelTest {
     assertRefused(oldNode);
     oldNode.startWithMaxLevel(2);
     cluster.loop.runUntil(() -> cluster.getState(oldNode) == Node.State.LIVE, 1_000);
+  }
+
+  @Test
+  void oldNodeThatReturnsWithinTheOutageTimeoutIsAccepted() throws IOException {
+    FakeNode oldNode = startMixedClusterWithOutageTimeout();
+    oldNode.kill();
+    cluster.loop.runFor(OUTAGE_MILLIS / 2);
+    cluster.electLeader(1);
+    cluster.loop.runFor(OUTAGE_MILLIS / 2 - 10_000);
+    assertEquals(1, cluster.catalog.getFeatureLevel());
+    oldNode.start();
+    cluster.loop.runUntil(() -> cluster.getState(oldNode) == Node.State.LIVE, 1_000);
+
+    oldNode.kill();
+    cluster.loop.runUntil(() -> cluster.catalog.getFeatureLevel() == 2, OUTAGE_MILLIS + 5_000);
+  }
+
+  @Test
+  void absentNodeThatSupportsTheLevelDoesNotDelayTheRise() throws IOException {
+    FakeNode oldNode = startMixedClusterWithOutageTimeout();
+    cluster.computeNodes.getFirst().kill();
+    cluster.loop.runFor(20_000);
+    oldNode.startWithMaxLevel(2);
+    cluster.loop.runUntil(() -> cluster.catalog.getFeatureLevel() == 2, 2_000);
+  }
+
+  @Test
+  void silentCoordinatorDelaysTheRiseForTheOutageTimeout() throws IOException {
+    FakeNode oldNode = startMixedClusterWithOutageTimeout();
+    cluster.network.disconnect("c2:1");
+    cluster.electLeader(1);
+    oldNode.startWithMaxLevel(2);
+    cluster.loop.runFor(OUTAGE_MILLIS - 10_000);
+    assertEquals(1, cluster.catalog.getFeatureLevel());
+    cluster.loop.runUntil(() -> cluster.catalog.getFeatureLevel() == 2, 15_000);
   }
 
   @Test
@@ -107,6 +146,19 @@ class FeatureLevelTest {
     cluster.loop.runFor(2_000);
     cluster.await(commitTile("b", 2));
     assertTrue(isKeptStateRecorded());
+  }
+
+  private FakeNode startMixedClusterWithOutageTimeout() throws IOException {
+    cluster =
+        new TestCluster(
+            0,
+            0,
+            2,
+            1,
+            new AbsenceTimeouts(TestCluster.REPAIR_GRACE_MILLIS, OUTAGE_MILLIS),
+            TestCluster.DEFAULT_FEATURE_LEVEL,
+            CompactionOptions.DEFAULT);
+    return startMixedCluster();
   }
 
   /** Returns the one node that supports only level 1, which the catalog has. */

@@ -136,7 +136,7 @@ public final class Coordinator implements ReplicatedLog.Listener {
     DeadNodeMonitor.startMonitor(environment, services);
     FileReleaser.start(services);
     RetentionMonitor.startMonitor(environment, services.term());
-    FeatureLevelMonitor.startMonitor(environment, services.term());
+    FeatureLevelMonitor.startMonitor(environment, services);
     HaltMonitor.startMonitor(environment, services);
   }
 

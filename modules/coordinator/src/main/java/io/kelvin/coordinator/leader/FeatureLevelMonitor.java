@@ -2,11 +2,14 @@ package io.kelvin.coordinator.leader;
 
 import io.kelvin.catalog.Catalog;
 import io.kelvin.consensus.RaftMember;
+import io.kelvin.coordinator.membership.Membership;
+import io.kelvin.coordinator.membership.Node;
 import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.protocol.FeatureLevels;
 import io.kelvin.protocol.proto.Command;
 import io.kelvin.protocol.proto.Empty;
 import io.kelvin.protocol.proto.FeatureRange;
+import io.kelvin.protocol.proto.NodeRecord;
 import io.kelvin.protocol.proto.RaiseFeatureLevel;
 import io.kelvin.transport.Method;
 import java.util.HashMap;
@@ -20,15 +23,16 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Raises the catalog's feature level to the highest that the coordinators and the registered nodes
- * support, except the dead ones. See journal/feature-levels.md.
+ * support, except those that have been absent for the outage timeout. See
+ * journal/feature-levels.md.
  */
 final class FeatureLevelMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(FeatureLevelMonitor.class);
   private static final long INTERVAL_MILLIS = 500;
   private static final long CALL_TIMEOUT_MILLIS = 2_000;
 
-  /** A coordinator is dead after this many consecutive intervals without a response. */
-  private static final int MAX_SILENT_INTERVAL_COUNT = 20;
+  /** The least time for which a silent coordinator counts, whatever the outage timeout. */
+  private static final long MIN_SILENCE_MILLIS = 10_000;
 
   private static final Method<Empty, FeatureRange> GET_FEATURE_RANGE =
       new Method<>(146, "get_feature_range", Empty.parser(), FeatureRange.parser());
@@ -37,13 +41,18 @@ final class FeatureLevelMonitor {
 
   private final LeaderTerm.Environment environment;
   private final LeaderTerm term;
+  private final Membership membership;
+  private final long maxSilentIntervalCount;
   private final Map<String, Response> responsesByMemberId = new HashMap<>();
   private long intervalIndex;
   private CompletableFuture<?> commit = CompletableFuture.completedFuture(null);
 
-  private FeatureLevelMonitor(LeaderTerm.Environment environment, LeaderTerm term) {
+  private FeatureLevelMonitor(LeaderTerm.Environment environment, LeaderServices services) {
     this.environment = environment;
-    this.term = term;
+    term = services.term();
+    membership = services.membership();
+    long outageMillis = term.getOptions().absenceTimeouts().outageMillis();
+    maxSilentIntervalCount = Math.max(MIN_SILENCE_MILLIS, outageMillis) / INTERVAL_MILLIS;
   }
 
   static void registerMethod(LeaderTerm.Environment environment) {
@@ -69,8 +78,11 @@ final class FeatureLevelMonitor {
     }
   }
 
-  static void startMonitor(LeaderTerm.Environment environment, LeaderTerm term) {
-    term.schedulePeriodic(INTERVAL_MILLIS, new FeatureLevelMonitor(environment, term)::checkLevel);
+  static void startMonitor(LeaderTerm.Environment environment, LeaderServices services) {
+    services
+        .term()
+        .schedulePeriodic(
+            INTERVAL_MILLIS, new FeatureLevelMonitor(environment, services)::checkLevel);
   }
 
   private void checkLevel() {
@@ -97,21 +109,26 @@ final class FeatureLevelMonitor {
     List<FeatureRange> memberRanges =
         members.stream()
             .flatMap(member -> Stream.ofNullable(responsesByMemberId.get(member.id())))
-            .filter(
-                response -> intervalIndex - response.intervalIndex() <= MAX_SILENT_INTERVAL_COUNT)
+            .filter(response -> intervalIndex - response.intervalIndex() <= maxSilentIntervalCount)
             .map(Response::range)
             .toList();
     int requiredCount =
-        intervalIndex > MAX_SILENT_INTERVAL_COUNT ? members.size() / 2 + 1 : members.size();
+        intervalIndex > maxSilentIntervalCount ? members.size() / 2 + 1 : members.size();
     if (memberRanges.size() < requiredCount) {
       return 0;
     }
     IntStream nodeLevels =
         term.getCatalog().getNodes().stream()
-            .filter(node -> !node.getIsDropped())
+            .filter(node -> !node.getIsDropped() || isAwaited(node))
             .mapToInt(node -> FeatureLevels.getMaxAllowedLevel(node.getInfo()));
     return IntStream.concat(memberRanges.stream().mapToInt(FeatureRange::getMaxLevel), nodeLevels)
         .reduce(term.getOptions().maxFeatureLevel(), Math::min);
+  }
+
+  /** A node that returns from an outage or a maintenance must not be refused for its release. */
+  private boolean isAwaited(NodeRecord record) {
+    Node node = membership.findNode(record.getNodeNumber());
+    return node != null && membership.isAwaited(node);
   }
 
   private static CompletableFuture<?> raiseLevel(LeaderTerm term, int level) {
