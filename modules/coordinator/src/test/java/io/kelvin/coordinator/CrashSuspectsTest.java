@@ -116,6 +116,27 @@ class CrashSuspectsTest {
     assertTrue(message.contains("stalled whenever they ran this query"), message);
   }
 
+  @Test
+  void queryOutlivesAnyNumberOfPausedDriversThatDoNotAdvance() {
+    submitQuery(FeatureLevels.LATEST);
+    for (int pauseCount = 0; pauseCount < 100; pauseCount++) {
+      pauseDriverNode(0.1, 0.1);
+      assertEquals("", query.getRecord().getErrorMessage(), "after pause " + pauseCount);
+    }
+    assertTrue(query.getRecord().getEpoch() > 50, "epoch " + query.getRecord().getEpoch());
+  }
+
+  @Test
+  void queryThatDoesNotAdvanceFailsIfNodesPauseOnlyWhileTheyDriveIt() {
+    submitQuery(FeatureLevels.LATEST);
+    for (int pauseCount = 0; pauseCount < 20 && waitForDriver(); pauseCount++) {
+      pauseDriverNode(0.1, 0.1);
+      cluster.loop.runFor(1_000);
+    }
+    String message = query.getRecord().getErrorMessage();
+    assertTrue(message.contains("stalled whenever they ran this query"), message);
+  }
+
   private void submitQuery(int featureLevel) {
     cluster = new TestCluster(3, 3, 2, 1, TestCluster.REPAIR_GRACE_MILLIS, featureLevel);
     cluster.ingestTiles(1);
@@ -137,10 +158,14 @@ class CrashSuspectsTest {
 
   /** The driver advances below the query's greatest progress, and its node is silent for 6 s. */
   private void pauseDriverNode() {
+    pauseDriverNode(0.1, 0.2);
+  }
+
+  private void pauseDriverNode(double firstProgress, double lastProgress) {
     FakeNode node = query.getDriverNode();
     int epoch = query.getRecord().getEpoch();
-    cluster.await(query.reportProgress(epoch, 0.1));
-    cluster.await(query.reportProgress(epoch, 0.2));
+    cluster.await(query.reportProgress(epoch, firstProgress));
+    cluster.await(query.reportProgress(epoch, lastProgress));
     node.areDriversStalled = true;
     node.heartbeatDelayMillis = 6_000;
     cluster.loop.runFor(1_000);

@@ -27,8 +27,9 @@ import org.jspecify.annotations.Nullable;
 final class ActiveQuery {
   /**
    * @param millis when the driver was replaced
+   * @param isPause whether it had reported, and then its whole node was silent
    */
-  record FailedDriver(BlobCopy process, long millis) {
+  record FailedDriver(BlobCopy process, long millis, boolean isPause) {
     String getNodeId() {
       return process.getNodeId();
     }

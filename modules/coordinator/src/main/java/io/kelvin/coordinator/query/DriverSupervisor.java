@@ -346,6 +346,10 @@ final class DriverSupervisor {
     return node != null && node.isLive() && membership.isLate(node);
   }
 
+  private boolean isNodeSilentOrDead(ActiveQuery query) {
+    return isNodeSilent(query) || findDriverNode(query) == null;
+  }
+
   private boolean isSuspect(Node node) {
     Long failureMillis = failureMillisByNode.get(node.getId());
     return membership.isLate(node)
@@ -428,7 +432,10 @@ final class DriverSupervisor {
     query.withoutDriverSinceMillis = -1;
     if (!query.mayBeStopped) {
       if (isCounted) {
-        query.failedDrivers.add(new FailedDriver(query.driver, term.getMillis()));
+        // A node behind a lasting one-way cut is silent too, but its drivers never report.
+        boolean isPause =
+            query.lastReportMillis > query.driverStartMillis && isNodeSilentOrDead(query);
+        query.failedDrivers.add(new FailedDriver(query.driver, term.getMillis(), isPause));
       }
       if (enforceFailureLimits(query, reason)) {
         return;
@@ -445,10 +452,14 @@ final class DriverSupervisor {
 
   /** Fails or suspends the query, and returns true, if too many drivers failed on live nodes. */
   private boolean enforceFailureLimits(ActiveQuery query, String reason) {
-    List<String> failedNodeIds =
+    List<FailedDriver> stalledDrivers =
         query.failedDrivers.stream()
             .skip(query.failureCountAtLastAdvance)
             .filter(this::hasProcessSurvived)
+            .toList();
+    List<String> failedNodeIds =
+        stalledDrivers.stream()
+            .filter(driver -> !driver.isPause())
             .map(FailedDriver::getNodeId)
             .toList();
     String message;
@@ -456,10 +467,15 @@ final class DriverSupervisor {
       message =
           "the query's driver failed on the live nodes %s without any progress; the last one because %s"
               .formatted(failedNodeIds, reason);
+    } else if (stalledDrivers.size() >= MAX_FAILED_DRIVER_COUNT
+        && query.failedDrivers.getLast().isPause()
+        && isNodeSilentOrDead(query)) {
+      stallHandler.accept(query);
+      return true;
     } else if (query.failedDrivers.stream().filter(this::hasProcessSurvived).count()
         < MAX_ADVANCING_FAILED_DRIVER_COUNT) {
       return false;
-    } else if (isNodeSilent(query) || findDriverNode(query) == null) {
+    } else if (isNodeSilentOrDead(query)) {
       // Pauses of whole nodes are tolerated faults, unless the query causes them.
       stallHandler.accept(query);
       return true;
