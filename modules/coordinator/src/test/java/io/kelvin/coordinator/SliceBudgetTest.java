@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.kelvin.coordinator.query.QueryStatus;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
+import io.kelvin.fakes.KnownBugs;
 import io.kelvin.protocol.CoordinatorMemory.Share;
 import io.kelvin.protocol.proto.SliceResult;
 import java.util.Objects;
@@ -81,8 +82,42 @@ class SliceBudgetTest {
     assertTrue(tryReserveMemory(second));
   }
 
+  @Test
+  void resultsOfOneUserLeaveATenthForUsersWhoHaveLess() {
+    fillShareWithResult();
+    second.plannedSliceCount = 2;
+    assertWaitsForSlices(second);
+
+    TestQuery small = submitQuery("bob", MAX_SLICE_COUNT / 20);
+    assertTrue(tryReserveMemory(small));
+    TestQuery beyondOwnTenth = submitQuery("bob", MAX_SLICE_COUNT / 20);
+    assertWaitsForSlices(beyondOwnTenth);
+    finishQuery(small);
+    assertWaitsForSlices(beyondOwnTenth);
+    assertWaitsForSlices(submitQuery("eve", MAX_SLICE_COUNT / 15));
+  }
+
+  @Test
+  void resultsOfOneUserDoNotBlockALargeQueryOfAnother() {
+    fillShareWithResult();
+    KnownBugs.expectFailure(
+        "K1243",
+        !tryReserveMemory(submitQuery("bob", MAX_SLICE_COUNT / 5)),
+        "a query of over a tenth of the slices waits for another user's retained result");
+  }
+
+  private void fillShareWithResult() {
+    first.plannedSliceCount = MAX_SLICE_COUNT;
+    assertTrue(tryReserveMemory(first));
+    finishQuery(first);
+  }
+
   private TestQuery submitQuery(int sliceCount) {
-    TestQuery query = TestQuery.submit(cluster, "ada");
+    return submitQuery("ada", sliceCount);
+  }
+
+  private TestQuery submitQuery(String user, int sliceCount) {
+    TestQuery query = TestQuery.submit(cluster, user);
     query.plannedSliceCount = sliceCount;
     return query;
   }

@@ -21,7 +21,7 @@ public record CoordinatorMemory(long heapBytes) {
   public enum Share {
     /** The records of active queries and of retained results, when a query is accepted. */
     QUERY_RECORDS(512, true),
-    /** The slices that those queries add to their records afterwards. */
+    /** The slices that those queries add afterwards. Users with few may exceed it by a tenth. */
     SLICES(512, true),
     QUERY_HISTORY(128, false),
     RECENT_SLICES(16, false),

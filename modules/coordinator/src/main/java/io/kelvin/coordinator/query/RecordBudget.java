@@ -23,7 +23,11 @@ final class RecordBudget {
     Map<String, Long> bytesByUser = term.getCatalog().getOpenQueryBytesByUser();
     long totalBytes = bytesByUser.values().stream().mapToLong(Long::longValue).sum();
     long ownBytes = bytesByUser.getOrDefault(command.getUser(), 0L);
-    if (totalBytes >= (ownBytes < maxBytes / 10 ? maxBytes : maxBytes - maxBytes / 10)) {
+    // Slices have a share of their own, and one user's can be as large as this whole share.
+    long sliceBytes = term.getCatalog().getRecordedSliceCount() * SliceBudget.HEAP_BYTES_PER_SLICE;
+    if (ownBytes < maxBytes / 10
+        ? totalBytes - sliceBytes >= maxBytes
+        : totalBytes >= maxBytes - maxBytes / 10) {
       throw new KelvinException(
           ErrorCode.REFUSED,
           ("the records of queued and running queries and of retained results take %d bytes, %d of"

@@ -12,6 +12,7 @@ import java.util.Collection;
 final class SliceBudget {
   static final long RETRY_DELAY_MILLIS = 500;
   static final int HEAP_BYTES_PER_SLICE = 300;
+  private static final int RESERVE_DIVISOR = 10;
 
   /**
    * Waiting is bounded, because a waiting query's plan holds memory that other queries can need.
@@ -53,7 +54,8 @@ final class SliceBudget {
                 .formatted(sliceCount, maxCount));
       }
       long usedCount = countUsedSlices() - query.reservedSliceCount;
-      if (usedCount + sliceCount > maxCount) {
+      if (usedCount + sliceCount > maxCount
+          && !canUseReserve(query, sliceCount, usedCount, maxCount)) {
         deferQuery(
             query,
             ("the result has %d slices, and running queries and retained results have %d of the %d"
@@ -71,13 +73,34 @@ final class SliceBudget {
   }
 
   private long countUsedSlices() {
-    long usedCount = term.getCatalog().getRecordedSliceCount();
-    for (ActiveQuery query : queries) {
-      int recordedCount =
-          term.getCatalog().findQuery(query.getId()).map(QueryRecord::getSlicesCount).orElse(0);
-      usedCount += Math.max(0, query.reservedSliceCount - recordedCount);
+    return term.getCatalog().getRecordedSliceCount()
+        + queries.stream().mapToLong(this::countUnrecordedSlices).sum();
+  }
+
+  /**
+   * A tenth beyond {@code maxCount} is for users whose records, with {@code sliceCount} further
+   * slices, take at most a tenth of the share. One query may need the whole share itself.
+   */
+  private boolean canUseReserve(ActiveQuery query, int sliceCount, long usedCount, long maxCount) {
+    long reserveCount = maxCount / RESERVE_DIVISOR;
+    if (usedCount + sliceCount > maxCount + reserveCount) {
+      return false;
     }
-    return usedCount;
+    String user = query.spec.getUser();
+    long ownCount =
+        term.getCatalog().getOpenQueryBytesByUser().getOrDefault(user, 0L) / HEAP_BYTES_PER_SLICE
+            + queries.stream()
+                .filter(other -> other.getId() != query.getId())
+                .filter(other -> other.spec.getUser().equals(user))
+                .mapToLong(this::countUnrecordedSlices)
+                .sum();
+    return ownCount + sliceCount <= reserveCount;
+  }
+
+  private int countUnrecordedSlices(ActiveQuery query) {
+    int recordedCount =
+        term.getCatalog().findQuery(query.getId()).map(QueryRecord::getSlicesCount).orElse(0);
+    return Math.max(0, query.reservedSliceCount - recordedCount);
   }
 
   private void deferQuery(ActiveQuery query, String shortage) {
