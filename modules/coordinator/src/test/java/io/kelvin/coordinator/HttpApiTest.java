@@ -1178,6 +1178,15 @@ class HttpApiTest {
     assertEquals(slowMethods, calledMethods);
   }
 
+  @Test
+  void previewWaitsForANodeThatAnswersPings() {
+    TestQuery query = submitQuery();
+    cluster.await(query.finish(1, query.writeSlice(0), query.writeSlice(1)));
+    cluster.network.requestDelayMillis =
+        call -> call.method().equals(DriverMethods.PREVIEW_RESULT) ? 45_000 : 1;
+    getJson(200, "GET", getPath(query) + "/preview", "");
+  }
+
   /** Drops every call to the first node that gets a call of {@code nodeMethod}. */
   private void assertPausedNodeIsSkipped(
       Method<?, ?> nodeMethod, String method, String uri, String body) {

@@ -25,7 +25,12 @@ import java.util.stream.Stream;
 
 /** Gets the preview of a result from a compute node. */
 final class Previews {
-  private static final long TIMEOUT_MILLIS = 30_000;
+  /**
+   * Below the timeout of a follower that forwards the request. The node times each of its reads.
+   */
+  private static final long TIMEOUT_MILLIS = 110_000;
+
+  private static final long LAST_NODE_PING_TIMEOUT_MILLIS = 30_000;
   private static final int MAX_ATTEMPT_COUNT = 3;
 
   private Previews() {}
@@ -81,7 +86,7 @@ final class Previews {
     CompletableFuture<PreviewResultResponse> response =
         leader.term().callRelay(address, DriverMethods.PREVIEW_RESULT, request, TIMEOUT_MILLIS);
     if (nodes.size() == 1) {
-      return response;
+      return leader.term().watchCall(address, response, LAST_NODE_PING_TIMEOUT_MILLIS);
     }
     return leader
         .term()

@@ -212,9 +212,15 @@ public final class LeaderTerm {
    * ping before that. Unlike a shorter timeout, this does not end a call to a node that is busy.
    */
   public <R> CompletableFuture<R> watchCall(String address, CompletableFuture<R> call) {
+    return watchCall(address, call, PING_TIMEOUT_MILLIS);
+  }
+
+  /** Like {@link #watchCall(String, CompletableFuture)}, with another timeout of each ping. */
+  public <R> CompletableFuture<R> watchCall(
+      String address, CompletableFuture<R> call, long pingTimeoutMillis) {
     CompletableFuture<R> watched = call.copy();
     new PeerProber(environment.transport(), getLoop())
-        .watchCall(address, watched, PING_INTERVAL_MILLIS, PING_TIMEOUT_MILLIS);
+        .watchCall(address, watched, PING_INTERVAL_MILLIS, pingTimeoutMillis);
     return watched.exceptionallyCompose(
         _ ->
             call.isDone()

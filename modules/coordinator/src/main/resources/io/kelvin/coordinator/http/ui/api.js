@@ -13,11 +13,11 @@ const NO_RESPONSE_MESSAGE = "The coordinator does not respond";
 const DELAY_MESSAGE = "The cluster does not respond";
 
 /** Returns the response's body. A thrown error has the HTTP status, if there was a response. */
-export async function fetchJson(path, signal) {
+export async function fetchJson(path, signal, timeoutMillis = REQUEST_TIMEOUT_MILLIS) {
   const response = await fetch(path, {
     headers: { Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}` },
     cache: "no-store",
-    signal: AbortSignal.any([signal, AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS)]),
+    signal: AbortSignal.any([signal, AbortSignal.timeout(timeoutMillis)]),
   }).catch((cause) => {
     throw new Error(`${NO_RESPONSE_MESSAGE}: ${cause.message}`, { cause });
   });

@@ -8,6 +8,8 @@ import { assignNodeColors, showMessage, showPreview, showSlices } from "./maps.j
 import { showQuery } from "./query.js";
 
 const MIN_VISIBLE_PIXELS = 150;
+/** The leader waits up to 110 s for the compute node that samples a preview. */
+const PREVIEW_TIMEOUT_MILLIS = 120_000;
 
 const stepInput = findElement("#step");
 const arraySelect = findElement("#array");
@@ -104,7 +106,7 @@ async function refreshSlices(signal) {
 /** Stops its poller on success, since a result does not change. */
 async function loadPreview(signal) {
   const parameters = new URLSearchParams({ step: stepInput.valueAsNumber, ...(arraySelect.value && { array: arraySelect.value }) });
-  const preview = await fetchJson(`v1/queries/${selectedId}/preview?${parameters}`, signal);
+  const preview = await fetchJson(`v1/queries/${selectedId}/preview?${parameters}`, signal, PREVIEW_TIMEOUT_MILLIS);
   previewPoller.stop();
   setChildren(arraySelect, ...preview.arrays.map((name) => createElement("option", {}, name)));
   Object.assign(arraySelect, { value: preview.array, hidden: false });
