@@ -11,11 +11,11 @@
   While each coordinator misses some node, none resigns, so leaders do not take turns.
 - **Failed attempt.** Without a last ping by the leader, a cut that ended during the check caused an election, in `oneWayBlocksThatNoFollowerAvoidsCauseNoElection`.
 - **Cost.** One election for one node. The node is dead for 15 to 35 s first, so its repair starts. A node whose heartbeats arrive, and that the leader cannot call, still causes none.
-- **Tests.** `ConnectivityTest.nodeThatOnlyTheFollowersReachBecomesLiveAgain` and `coordinatorsThatEachMissOneNodeCauseNoElection`.
+- **Tests.** `ConnectivityTest.nodeThatOnlyTheFollowersReachBecomesLiveAgain` and `coordinatorsThatEachMissOneNodeCauseNoElection`. `leaderThatCannotCallOneNodeResigns` shows the rest, and is expected to fail.
 
 ## The limits of queries
 
-Two are fixed; their expected-failure tests are replaced. The limit of 10 drivers without any progress stays.
+Two are fixed; their expected-failure tests are replaced. The limit of 10 drivers without any progress stays, but [pauses do not count](bug-K1240-paused-drivers-without-progress.md).
 
 | Limit | Fix | Test |
 |---|---|---|

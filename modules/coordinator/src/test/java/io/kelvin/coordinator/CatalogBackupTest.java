@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.kelvin.catalog.Catalog;
 import io.kelvin.catalog.CatalogState;
 import io.kelvin.catalog.CommandFrames;
 import io.kelvin.cluster.BackupFiles;
@@ -310,6 +311,21 @@ class CatalogBackupTest {
     long startMillis = cluster.loop.getMillis();
     cluster.await(cluster.getLeader().awaitQueryBackup());
     assertTrue(cluster.loop.getMillis() - startMillis <= 510);
+  }
+
+  @Test
+  void queryThatIsAcceptedDuringAStorageOutageIsInTheBackup() throws IOException {
+    startCluster(3, 1, BUFFER_BYTES);
+    cluster.ingestTiles(1);
+    cluster.network.requestDelayMillis = call -> isWrite(call) ? -1 : 1;
+    long queryId = TestQuery.submit(cluster, "ada").id;
+    cluster.await(cluster.getLeader().awaitQueryBackup());
+
+    Catalog restored = rebuildWithout(List.of()).catalog();
+
+    assertEquals(cluster.catalog.getVersion(), restored.getVersion());
+    KnownBugs.expectFailure(
+        "K1245", restored.findQuery(queryId).isEmpty(), "the backup lacks an accepted query");
   }
 
   @Test

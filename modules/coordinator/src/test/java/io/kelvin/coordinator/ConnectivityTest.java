@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import io.kelvin.coordinator.membership.Node;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.fakes.FakeNetwork;
+import io.kelvin.fakes.KnownBugs;
 import io.kelvin.protocol.BlobMethods;
 import io.kelvin.protocol.DriverMethods;
 import io.kelvin.protocol.proto.HeartbeatRequest;
@@ -79,6 +80,16 @@ class ConnectivityTest {
     assertEquals(Node.State.LIVE, cluster.getMember(node).getState());
     cluster.loop.runFor(120_000);
     assertEquals(2, getTermNumber());
+  }
+
+  @Test
+  void leaderThatCannotCallOneNodeResigns() {
+    FakeNode node = cluster.storageNodes.getFirst();
+    blockCalls(call -> call.from().equals("c0:1") && call.to().equals(node.getInfo().getAddress()));
+    cluster.loop.runFor(180_000);
+    assertEquals(Node.State.LIVE, cluster.getMember(node).getState());
+    KnownBugs.expectFailure(
+        "K854", getTermNumber() == 1, "a leader stays that cannot call a node which followers can");
   }
 
   @Test

@@ -5,6 +5,8 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.kelvin.core.ErrorCode;
+import io.kelvin.core.KelvinException;
+import io.kelvin.fakes.KnownBugs;
 import io.kelvin.protocol.BlobMessages;
 import io.kelvin.protocol.LeaderMethods;
 import io.kelvin.protocol.proto.PackReplacement;
@@ -175,6 +177,19 @@ class SliceRecoveryTest {
     assertTrue(cluster.await(poll).hasLostResult());
     cluster.awaitFailure(ErrorCode.FENCED, earlierEnd);
     assertTrue(cluster.getLeader().queries().getRecovery().isRecomputing(query.id));
+  }
+
+  @Test
+  void newLeaderKeepsTheDriverOfARecomputation() {
+    cluster.await(query.reportProgress(RECOMPUTATION_EPOCH, 0.9));
+    cluster.electLeader(1);
+    CompletableFuture<?> report = query.reportProgress(RECOMPUTATION_EPOCH, 0.95);
+    cluster.loop.runUntil(report::isDone, 5_000);
+    KnownBugs.expectFailure(
+        "K1249",
+        report.isCompletedExceptionally()
+            && KelvinException.from(report.exceptionNow()).getCode() == ErrorCode.FENCED,
+        "an election ends a recomputation, which loses its unfinished slices");
   }
 
   private void finishRecomputation(int attemptId) {

@@ -1,21 +1,27 @@
 package io.kelvin.export;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.kelvin.core.BlockLayout;
 import io.kelvin.core.Query;
 import io.kelvin.core.QueryParser;
 import io.kelvin.fakes.Allocations;
+import io.kelvin.fakes.KnownBugs;
 import io.kelvin.result.ResultSchema;
 import io.kelvin.result.ZarrReader;
+import io.kelvin.result.ZarrStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -33,7 +39,41 @@ class VirtualGeoTiffTest {
             .formatted(smallBytes, largeBytes));
   }
 
+  /** GDAL reads one band after another, so a cache that is smaller than the array does not help. */
+  @Test
+  void binsOfAHistogramDoNotEachDecodeTheSameChunk() throws IOException {
+    ZarrStore files = new ZarrStore.Directory(writeMetadata(1));
+    List<String> chunkKeys = new ArrayList<>();
+    ZarrStore store =
+        (key, decoder) -> {
+          if (key.startsWith("spread/") && !key.endsWith(ResultSchema.METADATA_KEY)) {
+            chunkKeys.add(key);
+          }
+          return files.readObject(key, decoder);
+        };
+    var file = new VirtualGeoTiff(ZarrReader.open(store), "spread", (_, encoder) -> encoder.get());
+
+    file.readRange(0, (int) file.getLength());
+
+    assertFalse(chunkKeys.isEmpty());
+    KnownBugs.expectFailure(
+        "K1247",
+        chunkKeys.size() == 3 * Set.copyOf(chunkKeys).size(),
+        "each of the 3 bins reads the chunk that has all of them");
+  }
+
   private long measureRangeBytes(int stepCount) throws IOException {
+    ZarrReader reader = ZarrReader.open(writeMetadata(stepCount));
+    Map<String, byte[]> parts = new HashMap<>();
+    VirtualGeoTiff.PartCache cache =
+        (name, encoder) -> parts.computeIfAbsent(name, _ -> encoder.get());
+    Runnable request =
+        () -> assertEquals(8, new VirtualGeoTiff(reader, "spread", cache).readRange(0, 8).length);
+    request.run(); // The first run also loads classes.
+    return Allocations.measureBytes(request);
+  }
+
+  private Path writeMetadata(int stepCount) throws IOException {
     Query query =
         QueryParser.parse(
             """
@@ -49,13 +89,6 @@ class VirtualGeoTiffTest {
       Files.createDirectories(zarr.resolve(object.getKey()).getParent());
       Files.write(zarr.resolve(object.getKey()), object.getValue());
     }
-    ZarrReader reader = ZarrReader.open(zarr);
-    Map<String, byte[]> parts = new HashMap<>();
-    VirtualGeoTiff.PartCache cache =
-        (name, encoder) -> parts.computeIfAbsent(name, _ -> encoder.get());
-    Runnable request =
-        () -> assertEquals(8, new VirtualGeoTiff(reader, "spread", cache).readRange(0, 8).length);
-    request.run(); // The first run also loads classes.
-    return Allocations.measureBytes(request);
+    return zarr;
   }
 }

@@ -21,6 +21,7 @@ import io.kelvin.core.FootprintColumns;
 import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
 import io.kelvin.core.Strategy;
+import io.kelvin.fakes.KnownBugs;
 import io.kelvin.protocol.MemoryBudget;
 import io.kelvin.protocol.proto.ClusterState;
 import io.kelvin.protocol.proto.NodeSpeed;
@@ -200,6 +201,21 @@ class PlannerTest {
     assertTrue(predictSeconds(spec, SECTIONS, slowLink, idle) > 2 * seconds);
     assertTrue(predictSeconds(spec, SECTIONS, SPEED, busy) > 2 * seconds);
     assertTrue(predictSeconds(spec, concentrated, SPEED, idle) > 2 * seconds);
+  }
+
+  @Test
+  void predictsTheTimeOfHardDisksBeforeTheyAreMeasured() {
+    QuerySpec spec = createGlobalSpec(1, "");
+    ClusterState state = ClusterState.newBuilder().setQueriesPerNode(12).build();
+    NodeSpeed measuredSpeed = SPEED.toBuilder().setSecondsPerDiskRead(0.008).build();
+    Plan first = planQuery(spec, SECTIONS, createCluster(16, BUDGET_BYTES, SPEED, state)).getPlan();
+    Plan later =
+        planQuery(spec, SECTIONS, createCluster(16, BUDGET_BYTES, measuredSpeed, state)).getPlan();
+    double ratio = later.prediction().seconds() / first.prediction().seconds();
+    KnownBugs.expectFailure(
+        "K1246",
+        ratio > 2,
+        "the prediction grows %.1f times once disks are measured".formatted(ratio));
   }
 
   @Test
