@@ -8,3 +8,4 @@
 - **Not covered.** A pause that begins between the choice of a node and the driver's first report counts, but it takes ten of those without any progress.
 - **Cost.** A query that itself stalls whole nodes fails three drivers and three suspensions later.
 - **Tests.** `CrashSuspectsTest.queryOutlivesAnyNumberOfPausedDriversThatDoNotAdvance` and `queryThatDoesNotAdvanceFailsIfNodesPauseOnlyWhileTheyDriveIt`.
+- **Rerun.** On real processes, a query that waited for paused storage nodes outlived 16 pauses of 6 s of its driver's node, with one suspension, and then had the same values as without faults.
