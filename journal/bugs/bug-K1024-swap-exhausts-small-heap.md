@@ -22,5 +22,5 @@
 - **Rerun**, once. No coordinator exited. Eleven compactions succeeded, up to 16,500 tiles in 20,515 segments. The next ingest was `refused`, since the catalog's share was full; the script, which expects
   24,000 tiles to fit, reports that as a set-up error.
 - **Cost.** A small heap gets smaller batches, and fewer at once, so it merges fewer segments: 1,865 for each 1,500 tiles, against 1,830 in the batch above. On the default heap no batch is cut.
-- **Not covered.** The sixth is no `CoordinatorMemory` share, so it counts on other shares not being full; nor are the 8 MiB of `SketchCache`. A batch that an earlier leader recorded is resumed whole.
+- **Not covered.** The sixth was no `CoordinatorMemory` share until [K1222](bug-K1222-heap-ceilings-outside-the-shares.md). A batch that an earlier leader recorded is resumed whole.
 - **Tests.** `CompactionTest.limitsTheRunningBatchesToAFractionOfTheHeap` and `BatchChooserTest.limitsTheSegmentsOfABatchOnlyOnASmallHeap`; both fail without the limit.

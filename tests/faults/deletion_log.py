@@ -2,7 +2,7 @@
 
 import re
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 from faults.history import Event
@@ -10,6 +10,13 @@ from faults.history import Event
 _FULL_READ = re.compile(r"read the tile blob (\w+) in full")
 _DELETION = re.compile(r"deleted the tile blobs \[([^]]*)\]: (?:they are surplus|their files are damaged)")
 _RELEASE = re.compile(r"releasing \d+ files of dataset .*, whose tiles are in the blobs \[([^]]*)\]")
+_RELEASED_SEGMENTS = re.compile(r"; released segments: \[([^]]*)\]")
+
+
+def read_released_segment_ids(log_paths: Iterable[Path]) -> set[int]:
+    """Return the blob ids of the segments that the leaders have released as inputs of a swap."""
+    id_lists = [ids for path in log_paths for ids in _RELEASED_SEGMENTS.findall(path.read_text(errors="replace"))]
+    return {int(blob_id, 16) for blob_id in re.findall(r"\w+", " ".join(id_lists))}
 
 
 def read_deletions(log_directory: Path) -> Iterator[Event]:

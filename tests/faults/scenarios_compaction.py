@@ -17,6 +17,7 @@ from clusters.tile_files import get_format_version
 from clusters.waiting import wait_until
 
 from faults import load, model
+from faults.deletion_log import read_released_segment_ids
 from faults.history import History
 from faults.scenarios import assert_error, register_scenario_with
 from faults.scenarios_restores import download_backup, enable_collection, restart_from_backup
@@ -44,16 +45,25 @@ def _list_copies(testbed: Testbed) -> dict[str, list[Path]]:
 
 
 def _wait_for_file_change(testbed: Testbed, is_deletion: bool) -> None:
-    """Return as soon as the storage nodes have a new segment or, if is_deletion, have deleted one."""
+    """Return as soon as the storage nodes have a new segment or, if is_deletion, have deleted an input segment."""
     deadline = time.monotonic() + RECOVERY_TIMEOUT_SECONDS
     previous_names = _list_segment_names(testbed)
     while time.monotonic() < deadline:
         names = _list_segment_names(testbed)
-        if previous_names - names if is_deletion else names - previous_names:
+        if _has_released_segment(testbed, previous_names - names) if is_deletion else names - previous_names:
             return
         previous_names = names
         time.sleep(0.005)
     raise TimeoutError(f"no segment was {'deleted' if is_deletion else 'written'} in {RECOVERY_TIMEOUT_SECONDS} s")
+
+
+def _has_released_segment(testbed: Testbed, file_names: set[str]) -> bool:
+    """The nodes also delete the segments of abandoned tasks, and those without a retained tile."""
+    if not file_names:
+        return False
+    cluster = testbed.cluster
+    log_paths = [cluster.log_directory / f"{node.id}.log" for node in cluster.get_nodes("coordinator")]
+    return not read_released_segment_ids(log_paths).isdisjoint(int(name, 16) for name in file_names)
 
 
 def _list_segment_names(testbed: Testbed) -> set[str]:

@@ -2,6 +2,8 @@ package io.kelvin.catalog;
 
 import io.kelvin.core.ReadingSketch;
 import io.kelvin.core.ReadingSketch.Relation;
+import io.kelvin.protocol.CoordinatorMemory;
+import io.kelvin.protocol.CoordinatorMemory.Share;
 import io.kelvin.protocol.proto.TileComparison;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,8 +14,9 @@ import java.util.SequencedMap;
  * logged: a tile without one is read, and the comparison returns its sketch.
  */
 final class SketchCache {
-  /** About 13,000 tiles. */
-  private static final long MAX_HEAP_BYTES = 8 << 20;
+  /** About 13,000 tiles, with the default heap. */
+  private static final long MAX_HEAP_BYTES =
+      CoordinatorMemory.ofThisProcess().getBytes(Share.SKETCHES);
 
   private static final int BYTES_PER_ENTRY = 112;
 

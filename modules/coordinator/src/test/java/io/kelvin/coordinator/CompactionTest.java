@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.kelvin.coordinator.admission.Admission;
 import io.kelvin.coordinator.compaction.CompactionStatus;
+import io.kelvin.coordinator.term.CatalogCapacity;
 import io.kelvin.coordinator.term.CompactionOptions;
 import io.kelvin.coordinator.term.LayoutPins;
 import io.kelvin.core.ErrorCode;
@@ -27,6 +28,7 @@ import io.kelvin.protocol.proto.SegmentGroup;
 import io.kelvin.protocol.proto.SegmentRecord;
 import io.kelvin.protocol.proto.TileUpload;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -34,6 +36,8 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** The leader's part of compaction, with fake tasks. */
 final class CompactionTest {
@@ -67,7 +71,7 @@ final class CompactionTest {
     assertEquals(5, compactor.countBuildRequests());
   }
 
-  /** K1024. Each tile is estimated at 2 MB, so a sixth of the heap of 32 MiB holds two. */
+  /** K1024. Each tile is estimated at 2 MB, so the limit of a heap of 32 MiB holds two. */
   @Test
   void limitsTheRunningBatchesToAFractionOfTheHeap() {
     chunksPerTile = 20_000;
@@ -91,6 +95,34 @@ final class CompactionTest {
     assertEquals(new CompactionStatus(true, 0, 0, 3, null, null), compactDataset());
     assertEquals(List.of(2, 2, 2), listBatchFileCounts());
     assertOnlyRecordedFilesAreStored();
+  }
+
+  /** K1222. Each tile is estimated at 200 kB, and the share of compaction is 256 KiB. */
+  @Test
+  void fullCatalogLeavesBatchesOnlyTheirOwnShare() {
+    chunksPerTile = 2_000;
+    startCluster(false, AMPLE_SPACE_BYTES, 4);
+    long maxVersion = cluster.catalog.getVersion();
+    for (int index = 0; !isCatalogFull(); index++) {
+      cluster.await(cluster.uploadTile(cluster.createUpload("x".repeat(1_000) + index, "00")));
+    }
+    cluster.await(requestCompaction(maxVersion, 1));
+    cluster.loop.runUntil(() -> !compactor.requests.isEmpty(), 10_000);
+    assertEquals(List.of(1), listBatchFileCounts());
+  }
+
+  /** Nothing refuses a swap, so the limit on ingest must see segments before and after it. */
+  @Test
+  void segmentsCountTowardsTheCatalogsCapacity() {
+    startCluster(false, AMPLE_SPACE_BYTES, 200);
+    long tileBytes = cluster.catalog.estimateHeapBytes(Long.MAX_VALUE);
+    long segmentBytes = 2 * FakeNode.TILE_HEADER.getLength();
+    assertTrue(cluster.catalog.estimateHeapBytes(segmentBytes) >= tileBytes + 100 * 200);
+    try (LayoutPins.Pin _ = cluster.getLeader().term().getLayoutPins().pinLayout(DATASET)) {
+      assertEquals(100, compactDataset().segmentCount());
+      long usedBytes = CatalogCapacity.measure(cluster.getLeader().term()).usedBytes();
+      assertTrue(usedBytes >= tileBytes + 100 * 200, "got " + (usedBytes - tileBytes));
+    }
   }
 
   @Test
@@ -512,6 +544,71 @@ final class CompactionTest {
     assertTrue(status.uncompactedTileCount() <= 10, status.toString());
   }
 
+  /** K1220. */
+  @ParameterizedTest
+  @EnumSource(names = {"CORRUPT_DATA", "INTERNAL"})
+  void compactsAroundTilesThatNeverVerifyAndNamesOne(ErrorCode code) {
+    startCluster(false, AMPLE_SPACE_BYTES, 64);
+    failBuildsOf(code, 20, 21, 50);
+    CompactionStatus status = compactDataset();
+    assertEquals(3, status.uncompactedTileCount());
+    assertEquals(code, status.error().getCode());
+    assertTrue(status.error().getMessage().matches(".*tile-(20|21|50).*"), status.toString());
+
+    compactor.changeResult = (_, result) -> result;
+    assertNull(compactDataset().error());
+    assertEquals(0, getLayout().getUncompactedTileCount());
+  }
+
+  @Test
+  void keepsATileThatNeverVerifiesOutOfLaterBatches() {
+    startCluster(true, AMPLE_SPACE_BYTES, 2);
+    failBuildsOf(ErrorCode.CORRUPT_DATA, 0);
+    cluster.loop.runUntil(() -> getLayout().getUncompactedTileCount() == 1, 120_000);
+    ingestTiles(16);
+    compactor.requests.clear();
+    cluster.loop.runUntil(() -> getLayout().getUncompactedTileCount() == 1, 600_000);
+    assertEquals(List.of(17), listBatchFileCounts().stream().filter(count -> count > 1).toList());
+  }
+
+  @Test
+  void stopsBisectingIfEveryBatchFails() {
+    startCluster(false, AMPLE_SPACE_BYTES, 400);
+    compactor.changeResult = (_, _) -> createFailure(ErrorCode.INTERNAL).build();
+    assertEquals(ErrorCode.INTERNAL, compactDataset().error().getCode());
+    // Seven passes, and five attempts of each batch. A complete bisection has 799 batches.
+    assertTrue(compactor.requests.size() <= 7 * 5 * 66, "got " + compactor.requests.size());
+  }
+
+  /** K1221. */
+  @Test
+  void lostSegmentFailsRequestsOnlyWhileItHasALiveTile() {
+    featureLevel = FeatureLevels.LATEST;
+    startCluster(false, AMPLE_SPACE_BYTES, 2);
+    compactDataset();
+    deleteTile("tile-0");
+    cluster.loop.runFor(TestCluster.RETENTION_MILLIS + 30_000);
+    loseCopies(listSegmentIds().getFirst(), 2);
+    assertEquals(ErrorCode.DATA_UNAVAILABLE, compactDataset().error().getCode());
+
+    deleteTile("tile-1");
+    assertNull(compactDataset().error());
+    assertEquals(1, getLayout().getStaleSegmentCount());
+  }
+
+  @Test
+  void purgedReadingsOnStoppedNodesFailARequest() {
+    featureLevel = FeatureLevels.LATEST;
+    startCluster(false, AMPLE_SPACE_BYTES, 2);
+    compactDataset();
+    deleteTile("tile-0");
+    cluster.loop.runFor(TestCluster.RETENTION_MILLIS + 30_000);
+    cluster.storageNodes.stream().filter(node -> !node.tiles.isEmpty()).forEach(FakeNode::kill);
+    cluster.loop.runFor(20_000);
+    deleteTile("tile-1");
+    assertEquals(ErrorCode.DATA_UNAVAILABLE, compactDataset().error().getCode());
+  }
+
   @Test
   void makesNoTinySegmentsAfterTheComputeNodesDisksWereFull() {
     startCluster(true, AMPLE_SPACE_BYTES, 16);
@@ -705,6 +802,31 @@ final class CompactionTest {
             .map(request -> request.getInputsCount())
             .distinct()
             .toList());
+  }
+
+  private boolean isCatalogFull() {
+    CatalogCapacity capacity = CatalogCapacity.measure(cluster.getLeader().term());
+    return capacity.usedBytes() >= capacity.maxBytes();
+  }
+
+  private void failBuildsOf(ErrorCode code, int... tileIndices) {
+    List<Long> blobIds =
+        Arrays.stream(tileIndices)
+            .mapToObj(index -> cluster.getLiveTiles().get(index).getBlobId())
+            .toList();
+    compactor.changeResult =
+        (request, result) ->
+            request.hasBuild()
+                    && request.getInputsList().stream()
+                        .anyMatch(input -> blobIds.contains(input.getBlobId()))
+                ? createFailure(code).build()
+                : result;
+  }
+
+  private void deleteTile(String tileId) {
+    DeleteTile.Builder deletion =
+        DeleteTile.newBuilder().setDataset(DATASET).setTileId(tileId).setRequestId(tileId);
+    cluster.await(cluster.getLeader().term().submit(Command.newBuilder().setDeleteTile(deletion)));
   }
 
   private List<Integer> listBatchFileCounts() {

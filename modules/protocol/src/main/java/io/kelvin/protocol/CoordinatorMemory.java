@@ -17,6 +17,12 @@ public record CoordinatorMemory(long heapBytes) {
   /** A scaling share grows at this fraction of its rate beyond the default heap. */
   private static final int GROWTH_DIVISOR = 4;
 
+  /** With the default heap, the largest batches of one dataset fit in this fraction. */
+  private static final int MAX_COMPACTION_DIVISOR = 6;
+
+  /** Ingest can fill the rest of the catalog's unused bytes while a batch runs. */
+  private static final double CATALOG_LOAN_FRACTION = 0.75;
+
   /** Each is proportional to the heap up to {@link #DEFAULT_HEAP_BYTES}. */
   public enum Share {
     /** The records of active queries and of retained results, when a query is accepted. */
@@ -33,6 +39,9 @@ public record CoordinatorMemory(long heapBytes) {
     GEOTIFF_CONVERSIONS(128, false),
     GEOTIFF_CHUNKS(64, false),
     TILE_SELECTIONS(96, true),
+    SKETCHES(8, false),
+    /** The minimum; see {@link #getCompactionBytes}. */
+    COMPACTION_BATCHES(32, false),
     BACKUP_COMMANDS(64, true),
     RAFT_LOG(32, false),
     UNAUTHENTICATED_NODE_CONNECTIONS(96, false),
@@ -60,6 +69,14 @@ public record CoordinatorMemory(long heapBytes) {
 
   public long getReserveBytes() {
     return heapBytes / RESERVE_DIVISOR;
+  }
+
+  /** Returns the bytes for running compactions, which borrow from the catalog's unused ones. */
+  public long getCompactionBytes(long usedCatalogBytes) {
+    long unusedBytes = Math.max(0, getCatalogBytes() - usedCatalogBytes);
+    long loanBytes = (long) (CATALOG_LOAN_FRACTION * (double) unusedBytes);
+    return Math.min(
+        heapBytes / MAX_COMPACTION_DIVISOR, getBytes(Share.COMPACTION_BATCHES) + loanBytes);
   }
 
   /** Returns the bytes for the catalog's tiles and segments. */

@@ -23,6 +23,18 @@ class CoordinatorMemoryTest {
     assertTrue(Arrays.stream(Share.values()).allMatch(share -> memory.getBytes(share) > 0));
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {64, 4096, 65_536})
+  void compactionTakesOnlyItsShareAndTheCatalogsUnusedBytes(long heapMib) {
+    CoordinatorMemory memory = new CoordinatorMemory(heapMib << 20);
+    long shareBytes = memory.getBytes(Share.COMPACTION_BATCHES);
+    for (int tenths = 0; tenths <= 11; tenths++) {
+      long usedBytes = memory.getCatalogBytes() * tenths / 10;
+      long loanBytes = memory.getCompactionBytes(usedBytes) - shareBytes;
+      assertTrue(loanBytes >= 0 && loanBytes <= Math.max(0, memory.getCatalogBytes() - usedBytes));
+    }
+  }
+
   @Test
   void documentedHeapsHoldTheirUncompactedTiles() {
     assertTrue(

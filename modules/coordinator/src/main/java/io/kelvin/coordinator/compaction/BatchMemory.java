@@ -9,9 +9,6 @@ import java.util.List;
  * journal/bugs/bug-K1024 has the measurements.
  */
 final class BatchMemory {
-  /** With the default heap, every batch within the limits of {@link BatchChooser} then fits. */
-  private static final int HEAP_DIVISOR = 6;
-
   private static final int HEAP_BYTES_PER_SWAP_BYTE = 10;
   private static final int SECTIONS_PER_SEGMENT = 16;
 
@@ -21,13 +18,20 @@ final class BatchMemory {
   private static final int SECTION_BYTES = 44;
   private static final int MEMBER_BYTES = 10;
 
-  private final long limitBytes;
+  private final CoordinatorMemory memory;
   private final long segmentBytes;
+  private long limitBytes;
   private long reservedBytes;
 
   BatchMemory(CoordinatorMemory memory, long segmentBytes) {
-    limitBytes = Math.max(1, memory.heapBytes() / HEAP_DIVISOR);
+    this.memory = memory;
     this.segmentBytes = Math.max(1, segmentBytes);
+    limitBytes = Math.max(1, memory.getCompactionBytes(0));
+  }
+
+  /** Applies to the batches that are chosen or started from now on. */
+  void updateLimit(long usedCatalogBytes) {
+    limitBytes = Math.max(1, memory.getCompactionBytes(usedCatalogBytes));
   }
 
   /** Returns the fraction of the limit that the compaction of {@code file} takes. */

@@ -1,11 +1,14 @@
 package io.kelvin.coordinator.compaction;
 
+import io.kelvin.coordinator.term.CatalogCapacity;
 import io.kelvin.coordinator.term.CompactionOptions;
 import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.core.Backoff;
 import io.kelvin.core.ErrorCode;
+import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.proto.FileLayout;
+import io.kelvin.protocol.proto.TileRecord;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -32,6 +35,9 @@ final class DatasetCompactor {
   /** A request fails after this many passes in a row have failed. */
   private static final int MAX_FAILURE_COUNT = 7;
 
+  /** Bounds the work on a failure that no file causes. One file takes up to 14 bisections. */
+  private static final int MAX_BISECTION_COUNT = 32;
+
   private static final Backoff BACKOFF = new Backoff(500, 600_000);
   private static final long FULL_DISK_DELAY_MILLIS = 2_000;
   private static final int SCANS_PER_QUIET_TIME = 4;
@@ -47,6 +53,13 @@ final class DatasetCompactor {
   private final List<BatchRun> runningBatches = new ArrayList<>();
   private final Set<Long> unreadableBlobIds = new HashSet<>();
   private final Map<Long, FileScan.OversizedFile> oversizedFiles = new HashMap<>();
+
+  /** The files whose batch has failed although it had no other file. */
+  private final Set<Long> failingBlobIds = new HashSet<>();
+
+  /** The failed batches that have been halved since this pass began or a batch succeeded. */
+  private int bisectionCount;
+
   private @Nullable Request request;
   private @Nullable String waitingReason;
   private boolean isScanning;
@@ -196,6 +209,8 @@ final class DatasetCompactor {
     isScanning = true;
     nextUrgentScanMillis = term.getMillis() + FULL_DISK_DELAY_MILLIS;
     hasPassFailed = false;
+    bisectionCount = 0;
+    failingBlobIds.removeIf(blobId -> term.getCatalog().findTile(blobId).isEmpty());
     Request served = request;
     long maxVersion = served == null ? Long.MAX_VALUE : served.maxVersion();
     long maxMemoryBytes = context.slots().getMaxMemoryBytes();
@@ -205,7 +220,7 @@ final class DatasetCompactor {
         .rollbackCheck()
         .awaitClearance(ErrorCode.UNAVAILABLE)
         .thenCompose(_ -> scan.listFiles())
-        .thenAccept(files -> queueBatches(chooseBatches(served, files)))
+        .thenAccept(files -> queueBatches(chooseSeparateBatches(served, files)))
         .whenComplete(
             (_, failure) -> {
               isScanning = false;
@@ -225,6 +240,24 @@ final class DatasetCompactor {
     batches.stream()
         .limit(isReduced ? MAX_RUNNING_BATCH_COUNT : Long.MAX_VALUE)
         .forEach(pendingBatches::add);
+  }
+
+  /** Files that have failed come last, and share no batch with the others. */
+  private List<List<InputFile>> chooseSeparateBatches(
+      @Nullable Request served, List<InputFile> files) {
+    if (files.isEmpty()) {
+      return List.of();
+    }
+    context.memory().updateLimit(CatalogCapacity.measure(term).usedBytes());
+    List<InputFile> failingFiles = new ArrayList<>();
+    List<InputFile> otherFiles = new ArrayList<>();
+    files.forEach(
+        file -> (failingBlobIds.contains(file.blobId()) ? failingFiles : otherFiles).add(file));
+    List<List<InputFile>> batches = new ArrayList<>(chooseBatches(served, otherFiles));
+    if (!failingFiles.isEmpty()) {
+      batches.addAll(chooseBatches(served, failingFiles));
+    }
+    return batches;
   }
 
   private List<List<InputFile>> chooseBatches(@Nullable Request served, List<InputFile> files) {
@@ -309,6 +342,7 @@ final class DatasetCompactor {
                 term.getMillis() - startMillis);
             failureCount = 0;
             rebuildCount = 0;
+            bisectionCount = 0;
             maxBatchBytes *= 1.125;
           } else {
             handleBatchFailure(batch, KelvinException.from(failure));
@@ -325,8 +359,17 @@ final class DatasetCompactor {
       return;
     }
     ErrorCode code = error.getCode();
-    if (code == ErrorCode.TOO_LARGE && !batch.isRebuild() && !batch.getFiles().isEmpty()) {
-      bisectBatch(batch.getFiles(), error);
+    List<InputFile> files = batch.getFiles();
+    boolean isDivisible = !batch.isRebuild() && !files.isEmpty();
+    if (code == ErrorCode.TOO_LARGE && isDivisible) {
+      if (files.size() > 1) {
+        bisectBatch(files);
+      } else {
+        LOG.warn("compaction of dataset {} skips a file: {}", dataset, error.getMessage());
+        oversizedFiles.put(
+            files.getFirst().blobId(),
+            new FileScan.OversizedFile(context.slots().getMaxMemoryBytes(), error.getMessage()));
+      }
       return;
     }
     if (code == ErrorCode.DISK_FULL) {
@@ -337,21 +380,39 @@ final class DatasetCompactor {
     // An error of this batch's files must not keep the other batches from ever running.
     if (code != ErrorCode.INTERNAL && code != ErrorCode.CORRUPT_DATA) {
       pendingBatches.clear();
+    } else if (isDivisible && files.size() == 1) {
+      failFile(files.getFirst(), error);
+      return;
+    } else if (isDivisible && bisectionCount++ < MAX_BISECTION_COUNT) {
+      LOG.warn(
+          "halving a failed batch of {} files of dataset {}: {}",
+          files.size(),
+          dataset,
+          error.getMessage());
+      bisectBatch(files);
+      return;
     }
     failPass(error);
   }
 
-  /** Isolates a file that no node can hold, and leaves the others in a few large batches. */
-  private void bisectBatch(List<InputFile> files, KelvinException error) {
-    if (files.size() > 1) {
-      pendingBatches.addFirst(files.subList(files.size() / 2, files.size()));
-      pendingBatches.addFirst(files.subList(0, files.size() / 2));
-    } else {
-      LOG.warn("compaction of dataset {} skips a file: {}", dataset, error.getMessage());
-      oversizedFiles.put(
-          files.getFirst().blobId(),
-          new FileScan.OversizedFile(context.slots().getMaxMemoryBytes(), error.getMessage()));
-    }
+  /** Isolates a file that fails its batch, and leaves the others in a few large batches. */
+  private void bisectBatch(List<InputFile> files) {
+    pendingBatches.addFirst(files.subList(files.size() / 2, files.size()));
+    pendingBatches.addFirst(files.subList(0, files.size() / 2));
+  }
+
+  private void failFile(InputFile file, KelvinException error) {
+    failingBlobIds.add(file.blobId());
+    String tileId =
+        term.getCatalog()
+            .findTile(file.blobId())
+            .map(TileRecord::getTileId)
+            .orElse("a purged file");
+    failPass(
+        new KelvinException(
+            error.getCode(),
+            "%s cannot be compacted: %s".formatted(Json.describe(tileId), error.getMessage()),
+            error));
   }
 
   private void failPass(KelvinException error) {

@@ -126,7 +126,7 @@ final class FileScan {
       }
       if (isUsable(record)) {
         files.add(file);
-      } else if (file.hasPurgedMembers()) {
+      } else if (file.hasPurgedMembers() && !isLostAndEnded(record)) {
         skipFile(record);
       }
     }
@@ -152,6 +152,11 @@ final class FileScan {
     return !unreadableBlobIds.contains(file.getBlobId())
         && !oversizedFiles.containsKey(file.getBlobId())
         && !context.replicaSets().getReplicas(file, Permission.READ).isEmpty();
+  }
+
+  /** Such a segment has nothing to rewrite or to restore, and only awaits its tiles' purge. */
+  private static boolean isLostAndEnded(TileRecord segment) {
+    return segment.getReplicaNodeNumbersCount() == 0 && segment.getEndVersion() != 0;
   }
 
   private void skipFile(TileRecord file) {

@@ -221,10 +221,14 @@ public final class DeletionGuard {
         .thenCompose(
             result -> {
               LOG.info(
-                  "releasing {} files of dataset {}, whose tiles are in the blobs {}",
+                  "releasing {} files of dataset {}, whose tiles are in the blobs {}; released segments: {}",
                   result.getPurgedTilesCount(),
                   command.getDataset(),
-                  successorIds.stream().map(Long::toHexString).toList());
+                  successorIds.stream().map(Long::toHexString).toList(),
+                  result.getPurgedTilesList().stream()
+                      .filter(TileRecord::getIsSegment)
+                      .map(file -> Long.toHexString(file.getBlobId()))
+                      .toList());
               deletePurgedFiles(result.getPurgedTilesList());
               return result.getHasMore()
                   ? submitRelease(command, check, successorIds)
