@@ -17,7 +17,9 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Locale;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
@@ -31,6 +33,10 @@ public final class DataDirectory implements AutoCloseable {
   /** The names of the files that accumulators spill to. */
   public static final Pattern SPILL_FILE_NAME = Pattern.compile("[a-z]+-[0-9]+\\.spill");
 
+  /** The node's process keeps this file open, so no other file can get its inode. */
+  public static final String LOCK_FILE_NAME = "lock";
+
+  private static final String DISK_ID_FILE_NAME = "disk-id";
   private static final String MAGIC = "kelvin-data";
   private static final String VERSION = "1";
 
@@ -39,15 +45,19 @@ public final class DataDirectory implements AutoCloseable {
 
   private final FileChannel lockFile;
   private final boolean isNew;
-  private final long diskId;
+  private final Path directory;
+  private volatile long diskId;
 
   /** Creates the directory if needed; refuses one that is in use or belongs to another node. */
   public DataDirectory(Path directory, NodeRole role, String nodeId) {
+    this.directory = directory;
     try {
       Files.createDirectories(directory);
       lockFile =
           FileChannel.open(
-              directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+              directory.resolve(LOCK_FILE_NAME),
+              StandardOpenOption.CREATE,
+              StandardOpenOption.WRITE);
       try {
         lock(directory);
         String roleName = role.name().substring("NODE_ROLE_".length()).toLowerCase(Locale.ROOT);
@@ -55,7 +65,10 @@ public final class DataDirectory implements AutoCloseable {
             !Files.exists(directory.resolve("identity"))
                 && !Files.exists(directory.resolve("tiles"));
         checkIdentity(directory, String.join(" ", MAGIC, VERSION, roleName, nodeId));
-        diskId = role == NodeRole.NODE_ROLE_STORAGE ? loadDiskId(directory.resolve("disk-id")) : 0;
+        diskId =
+            role == NodeRole.NODE_ROLE_STORAGE
+                ? loadDiskId(directory.resolve(DISK_ID_FILE_NAME))
+                : 0;
       } catch (IOException | RuntimeException failure) {
         lockFile.close();
         throw failure;
@@ -73,6 +86,15 @@ public final class DataDirectory implements AutoCloseable {
   /** Returns the random id that tells a storage node's directories apart, or 0. */
   public long getDiskId() {
     return diskId;
+  }
+
+  /**
+   * Reads a storage node's lineage. Each new generation renews the disk id, since earlier copies of
+   * the directory have the same id and other files.
+   */
+  public NodeLineage openStorageLineage(Supplier<List<Long>> sampleTiles) {
+    return new NodeLineage(directory, sampleTiles)
+        .setChangeListener(() -> diskId = createDiskId(directory.resolve(DISK_ID_FILE_NAME)));
   }
 
   /** Makes the contents of a file, or the entries of a directory, durable. */
@@ -120,7 +142,6 @@ public final class DataDirectory implements AutoCloseable {
     throw createError(directory, "is in use by a running node");
   }
 
-  /** A full or read-only disk must still serve its tiles, so a failure gives 0. */
   private static long loadDiskId(Path file) {
     try {
       Matcher line = DISK_ID_LINE.matcher(ChecksummedLine.readLine(file).orElse(""));
@@ -130,6 +151,11 @@ public final class DataDirectory implements AutoCloseable {
     } catch (IOException failure) {
       LOG.warn("replacing the unreadable file {}: {}", file, failure.toString());
     }
+    return createDiskId(file);
+  }
+
+  /** A full or read-only disk must still serve its tiles, so a failure gives 0. */
+  private static long createDiskId(Path file) {
     try {
       long diskId = new SecureRandom().nextLong() | 1;
       ChecksummedLine.writeLine(file, "kelvin-disk 1 " + HexFormat.of().toHexDigits(diskId));

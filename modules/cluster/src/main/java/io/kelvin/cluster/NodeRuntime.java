@@ -118,6 +118,10 @@ public final class NodeRuntime implements AutoCloseable {
     return config;
   }
 
+  public DataDirectory getDataDirectory() {
+    return dataDirectory;
+  }
+
   public Transport getTransport() {
     return transport;
   }

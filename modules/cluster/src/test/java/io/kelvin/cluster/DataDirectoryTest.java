@@ -7,10 +7,12 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.kelvin.core.KelvinException;
+import io.kelvin.protocol.proto.Lineage;
 import io.kelvin.protocol.proto.NodeRole;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -54,6 +56,24 @@ class DataDirectoryTest {
     try (DataDirectory third = open("s1")) {
       assertNotEquals(diskId, third.getDiskId());
       assertNotEquals(0, third.getDiskId());
+    }
+  }
+
+  /** K1223. */
+  @Test
+  void newGenerationRenewsTheDiskId() {
+    long renewedId;
+    try (DataDirectory first = open("s1")) {
+      long copiedId = first.getDiskId();
+      first
+          .openStorageLineage(List::of)
+          .adoptLineage(Lineage.newBuilder().setClusterId(1).setGenerationId(2).build());
+      renewedId = first.getDiskId();
+      assertNotEquals(copiedId, renewedId);
+    }
+    try (DataDirectory second = open("s1")) {
+      assertEquals(2, second.openStorageLineage(List::of).getGenerationId());
+      assertEquals(renewedId, second.getDiskId());
     }
   }
 

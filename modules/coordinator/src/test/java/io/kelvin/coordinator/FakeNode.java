@@ -179,6 +179,11 @@ final class FakeNode {
     start();
   }
 
+  /** Changes the disk id without a restart, as joining a generation does. */
+  void renewDiskId(long diskId) {
+    info = info.toBuilder().setDiskId(diskId).build();
+  }
+
   boolean isRunning() {
     return isRunning;
   }
@@ -284,7 +289,7 @@ final class FakeNode {
   }
 
   private void sendHeartbeat(NodeInfo process) {
-    if (!isRunning || !process.equals(info)) {
+    if (!isRunning || process.getIncarnation() != info.getIncarnation()) {
       return;
     }
     long storedBytes = tiles.size() * TILE_HEADER.getLength();
@@ -314,7 +319,7 @@ final class FakeNode {
         .callLeader(LeaderMethods.HEARTBEAT, request.build())
         .whenComplete(
             (response, failure) -> {
-              if (failure == null && process.equals(info)) {
+              if (failure == null && process.getIncarnation() == info.getIncarnation()) {
                 lineage = response.hasLineage() ? response.getLineage() : lineage;
                 hasBeenLive |= response.getIsLive();
                 rewriteReserveBytes = response.getRewriteReserveBytes();

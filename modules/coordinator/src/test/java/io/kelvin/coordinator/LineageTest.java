@@ -362,6 +362,23 @@ class LineageTest {
     assertEquals(isKeptExpected, late.tiles.containsAll(unknownIds));
   }
 
+  /** K1223. */
+  @Test
+  void confirmationCoversTheRenewedDiskIdOfANodeThatRanThroughTheRestore() throws IOException {
+    cluster = new TestCluster(2, 1, 2, 1, TestCluster.REPAIR_GRACE_MILLIS, FeatureLevels.LATEST);
+    cluster.storageNodes.forEach(storage -> storage.startWithDisk(1, false));
+    cluster.loop.runFor(3_000);
+    cluster.ingestTiles(1);
+    byte[] backup = captureCatalog(cluster.catalog);
+    cluster.ingestTiles(1);
+    cluster.restoreBackup(backup, directory);
+    cluster.storageNodes.forEach(storage -> storage.renewDiskId(2));
+    cluster.loop.runFor(3_000);
+    cluster.await(enableCollection(1));
+    cluster.loop.runFor(COLLECTION_MILLIS);
+    cluster.storageNodes.forEach(storage -> assertEquals(1, storage.tiles.size()));
+  }
+
   @Test
   void diskThatItsNodeLackedAtAConfirmationIsRefusedBeforeAnUpgrade() throws IOException {
     cluster = new TestCluster(4, 1);

@@ -18,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -46,6 +47,7 @@ public final class FileBlobStore implements BlobStore, AutoCloseable {
   private static final int TILE_RESERVE_DIVISOR = 4;
 
   private final Path directory;
+  private final @Nullable Object lockFileKey;
   private final Path draftDirectory;
   private final Limits limits;
   private final PayloadPool pool;
@@ -72,6 +74,7 @@ public final class FileBlobStore implements BlobStore, AutoCloseable {
   /** Opens the store, removes earlier drafts, and restores quarantined tiles that are intact. */
   public FileBlobStore(Path directory, Limits limits, PayloadPool pool) {
     this.directory = directory;
+    lockFileKey = readLockFileKey();
     this.limits = limits;
     this.pool = pool;
     cache = new OpenFileCache(limits.maxOpenFiles());
@@ -311,6 +314,7 @@ public final class FileBlobStore implements BlobStore, AutoCloseable {
 
   @Override
   public void delete(BlobKind kind, long id) {
+    checkDirectoryUnchanged();
     try {
       getShards(kind).get(Shard.getIndex(id)).delete(id).forEach(cache::remove);
       if (kind == BlobKind.BLOB_KIND_TILE) {
@@ -426,6 +430,30 @@ public final class FileBlobStore implements BlobStore, AutoCloseable {
   @Override
   public void close() {
     cache.clear();
+  }
+
+  /** The leader decides on deletions for the disk that the node has registered with. */
+  private void checkDirectoryUnchanged() {
+    Object presentKey = readLockFileKey();
+    if (lockFileKey != null && presentKey != null && !presentKey.equals(lockFileKey)) {
+      throw new KelvinException(
+          ErrorCode.UNAVAILABLE,
+          "another disk or directory has replaced %s since the node's start, so it deletes nothing; restart the node"
+              .formatted(directory));
+    }
+  }
+
+  /** Returns the device and inode of the directory's lock file, or null if it has none. */
+  private @Nullable Object readLockFileKey() {
+    try {
+      return Files.readAttributes(
+              directory.resolve(DataDirectory.LOCK_FILE_NAME), BasicFileAttributes.class)
+          .fileKey();
+    } catch (NoSuchFileException _) {
+      return null;
+    } catch (IOException failure) {
+      throw convert("read the attributes of the lock file", failure);
+    }
   }
 
   /** Takes a blob out of the store, whatever its condition. Only a tile's file is kept. */

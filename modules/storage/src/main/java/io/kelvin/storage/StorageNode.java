@@ -4,7 +4,6 @@ import io.kelvin.cluster.BackupService;
 import io.kelvin.cluster.CatalogWitness;
 import io.kelvin.cluster.HeartbeatSender;
 import io.kelvin.cluster.NodeConfig;
-import io.kelvin.cluster.NodeLineage;
 import io.kelvin.cluster.NodeRuntime;
 import io.kelvin.cluster.Setting;
 import io.kelvin.protocol.proto.BlobKind;
@@ -35,7 +34,9 @@ public final class StorageNode {
     HeartbeatSender heartbeats =
         new HeartbeatSender(
             runtime.getLeader(),
-            new NodeLineage(config.dataDirectory(), () -> sampleTiles(blobs.getContext().store())),
+            runtime
+                .getDataDirectory()
+                .openStorageLineage(() -> sampleTiles(blobs.getContext().store())),
             runtime.getLoop(),
             () ->
                 blobs

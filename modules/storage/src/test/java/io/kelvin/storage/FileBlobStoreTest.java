@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.kelvin.cluster.DataDirectory;
 import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.BlobMessages;
 import io.kelvin.storage.BlobStore.Condition;
@@ -66,6 +67,30 @@ class FileBlobStoreTest {
       assertEquals(List.of(key), node.store.list(BLOB_KIND_TILE, 0).keys());
       assertEquals(List.of(), node.listFiles("drafts"));
       assertEquals(BlobFile.HEADER_LENGTH + BYTES.length, node.store.getStoredBytes());
+    }
+  }
+
+  /** K1224. The renames have the effect of a mount on the path of the running node. */
+  @Test
+  void deletesNoTileOfADirectoryThatHasReplacedItsOwn() throws IOException {
+    Path path = directory.resolve("data");
+    Path otherPath = directory.resolve("other");
+    for (Path dataPath : List.of(path, otherPath)) {
+      Files.createFile(Files.createDirectory(dataPath).resolve(DataDirectory.LOCK_FILE_NAME));
+    }
+    BlobKey key;
+    try (TestNode node = new TestNode(otherPath)) {
+      key = add(node.store, 1);
+    }
+    try (TestNode node = new TestNode(path)) {
+      Files.move(path, directory.resolve("hidden"));
+      Files.move(otherPath, path);
+      assertThrows(KelvinException.class, () -> node.store.delete(BLOB_KIND_TILE, key.id()));
+    }
+    try (TestNode node = new TestNode(path)) {
+      assertEquals(Condition.INTACT, node.store.verify(key));
+      node.store.delete(BLOB_KIND_TILE, key.id());
+      assertEquals(Condition.MISSING, node.store.verify(key));
     }
   }
 

@@ -363,7 +363,11 @@ public final class Membership implements Admission.ComputeNodes {
           ErrorCode.UNAVAILABLE,
           "this process of node " + info.getNodeId() + " has reported its stop");
     }
-    if (known != null && isSameProcess && known.state != Node.State.DEAD) {
+    // A process that has joined a new generation has a new disk id, which the catalog must have.
+    if (known != null
+        && isSameProcess
+        && known.state != Node.State.DEAD
+        && known.getInfo().getDiskId() == info.getDiskId()) {
       recordHeartbeat(known, heartbeat, known.state == Node.State.PRESUMED_LIVE);
       return holdWhileStarting(known);
     }

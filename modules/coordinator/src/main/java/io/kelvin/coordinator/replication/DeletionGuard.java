@@ -107,7 +107,7 @@ public final class DeletionGuard {
               RedundancyCheck check = new RedundancyCheck(checkContext, null);
               return check
                   .verifyAllFiles(successorIds)
-                  .thenCompose(_ -> submitRelease(command, check, successorIds));
+                  .thenCompose(_ -> submitRelease(command, swap, check, successorIds));
             });
   }
 
@@ -213,10 +213,15 @@ public final class DeletionGuard {
   }
 
   private CompletableFuture<Boolean> submitRelease(
-      ReleaseFiles command, RedundancyCheck check, Set<Long> successorIds) {
+      ReleaseFiles command, UnreleasedSwap swap, RedundancyCheck check, Set<Long> successorIds) {
     if (!successorIds.stream().allMatch(check::isRedundant)) {
       return CompletableFuture.completedFuture(false);
     }
+    List<String> segmentIds =
+        swap.inputBlobIds().stream()
+            .filter(blobId -> catalog.findSegment(blobId).isPresent())
+            .map(Long::toHexString)
+            .toList();
     return term.submit(Command.newBuilder().setReleaseFiles(command))
         .thenCompose(
             result -> {
@@ -225,13 +230,10 @@ public final class DeletionGuard {
                   result.getPurgedTilesCount(),
                   command.getDataset(),
                   successorIds.stream().map(Long::toHexString).toList(),
-                  result.getPurgedTilesList().stream()
-                      .filter(TileRecord::getIsSegment)
-                      .map(file -> Long.toHexString(file.getBlobId()))
-                      .toList());
+                  segmentIds);
               deletePurgedFiles(result.getPurgedTilesList());
               return result.getHasMore()
-                  ? submitRelease(command, check, successorIds)
+                  ? submitRelease(command, swap, check, successorIds)
                   : CompletableFuture.completedFuture(true);
             });
   }
