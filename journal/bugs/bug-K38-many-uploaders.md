@@ -66,3 +66,6 @@ An independent tester (a model): On 8f3705ca, 48 tiles of 10 MB succeeded in 114
 ## 1,000 nodes (open)
 
 The cluster now runs about 1,024 uploads at once, and three causes of the leader's load are removed. 360 commands can still overload it; [the runs](../observatory.md#1003-nodes) show how.
+
+`UploadRelayTest.relayStaysLiveWhileAnOverloadedLeaderAnswersLate` is expected to fail. It shows the step that sustains the overload, not the overload itself: a relay whose heartbeats are answered after 3 s
+reports that it is unhealthy, so its clients send their uploads again. A longer timeout would keep clients on a relay that is cut off, and was not tried on 1,000 nodes.

@@ -4,6 +4,9 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.kelvin.cluster.NodeRuntime;
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.KelvinException;
+import io.kelvin.fakes.KnownBugs;
 import io.kelvin.format.SegmentDescription;
 import io.kelvin.format.SegmentInput;
 import io.kelvin.format.SegmentWriter;
@@ -25,6 +28,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -110,6 +114,22 @@ class CompactedComparisonTest {
         requestCount <= bothTilesRequestCount / 4,
         "a comparison with 16 readings takes %d requests, and one of two large tiles %d"
             .formatted(requestCount, bothTilesRequestCount));
+  }
+
+  @Test
+  void comparisonSucceedsWhileTheStoredTileHasNoReadableReplica() {
+    Tile upload = storeFile(createGrid(4, Box.GLOBE));
+    Tile stored = storeFile(createGrid(5, Box.GLOBE));
+    compareTiles(Scope.POSITIONS, upload, stored);
+    boolean isUnavailable = false;
+    try {
+      compareTiles(Scope.POSITIONS, upload, stored.toBuilder().clearReplicaAddresses().build());
+    } catch (CompletionException failure) {
+      KelvinException error = KelvinException.from(failure);
+      assertEquals(ErrorCode.UNAVAILABLE, error.getCode());
+      isUnavailable = error.getMessage().contains("no readable replica to compare");
+    }
+    KnownBugs.expectFailure("K1228", isUnavailable, "the duplicate check needs the stored tile");
   }
 
   private static byte[] createGrid(int side, Box box) {

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.kelvin.coordinator.membership.Node;
+import io.kelvin.fakes.KnownBugs;
 import io.kelvin.protocol.BlobMethods;
 import io.kelvin.protocol.LeaderMethods;
 import io.kelvin.protocol.proto.NodeInfo;
@@ -34,6 +35,21 @@ class FailureDomainTest {
       TileRecord tile = ingestTile();
       assertEquals(2, countDomains(tile, NodeInfo::getHost));
     }
+  }
+
+  @Test
+  void uploadAvoidsTheOnlyOtherHostWhileThatIsSilent() {
+    IntStream.range(0, 4).forEach(index -> cluster.addStorageNode("host-" + index / 2));
+    cluster.loop.runFor(3_000);
+    cluster.storageNodes.subList(0, 2).forEach(node -> node.heartbeatDelayMillis = 600_000);
+    cluster.loop.runFor(2_500);
+    List<NodeInfo> targets =
+        cluster.await(cluster.placeTile(cluster.createUpload("tile", "00"))).getTargetsList();
+    assertEquals(2, targets.size());
+    KnownBugs.expectFailure(
+        "K1227",
+        targets.stream().anyMatch(target -> target.getHost().equals("host-0")),
+        "a target is on a host that has been silent for 2 s");
   }
 
   @Test

@@ -3,17 +3,22 @@ package io.kelvin.testing;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.kelvin.cluster.HeartbeatSender;
 import io.kelvin.cluster.LeaderClient;
+import io.kelvin.cluster.NodeLineage;
 import io.kelvin.compute.TileUploader;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.fakes.FakeLoop;
 import io.kelvin.fakes.FakeNetwork;
+import io.kelvin.fakes.KnownBugs;
 import io.kelvin.format.TileEncoder;
 import io.kelvin.protocol.BlobMethods;
 import io.kelvin.protocol.LeaderMethods;
 import io.kelvin.protocol.proto.BlobCopy;
 import io.kelvin.protocol.proto.Empty;
+import io.kelvin.protocol.proto.HeartbeatRequest;
+import io.kelvin.protocol.proto.HeartbeatResponse;
 import io.kelvin.protocol.proto.PlaceTileResponse;
 import io.kelvin.protocol.proto.TileAcknowledgement;
 import io.kelvin.protocol.proto.TileUpload;
@@ -43,6 +48,7 @@ class UploadRelayTest {
   private long placementCount;
   private long linkIdleMillis;
   private boolean isStorageUnreachable;
+  private boolean hasSpareNode;
 
   @BeforeEach
   void startNodes() {
@@ -61,28 +67,50 @@ class UploadRelayTest {
           renewedBlobIds.add(renewal.getBlobId());
           return CompletableFuture.completedFuture(Empty.getDefaultInstance());
         });
+    leader.register(
+        LeaderMethods.HEARTBEAT,
+        loop,
+        _ ->
+            CompletableFuture.completedFuture(
+                HeartbeatResponse.newBuilder().setIsLive(true).setIntervalMillis(500).build()));
     STORAGE_IDS.forEach(nodeId -> new BlobService(createContext(nodeId)));
     uploader = new TileUploader(createContext("compute"), 64 << 20, () -> isStorageUnreachable);
   }
 
   @Test
   void uploadsOverASlowLinkAreWrittenOnceAndRenewed() {
-    network.requestDelayMillis =
-        call -> {
-          if (!call.method().equals(BlobMethods.PUT_BLOB) || !call.to().startsWith("storage-a")) {
-            return 1;
-          }
-          linkIdleMillis = Math.max(linkIdleMillis, loop.getMillis()) + 2_000;
-          return linkIdleMillis - loop.getMillis();
-        };
-    List<CompletableFuture<TileAcknowledgement>> uploads = new ArrayList<>();
-    for (int index = 0; index < 12; index++) {
-      uploads.add(startUpload());
-    }
-    loop.runUntil(() -> uploads.stream().allMatch(CompletableFuture::isDone), 600_000);
-    uploads.forEach(upload -> assertEquals(1, upload.resultNow().getVersion()));
-    assertEquals(uploads.size(), placementCount);
-    assertEquals(uploads.size(), renewedBlobIds.stream().distinct().count());
+    int uploadCount = uploadOverSlowLink(2_000);
+    assertEquals(uploadCount, placementCount);
+    assertEquals(uploadCount, renewedBlobIds.stream().distinct().count());
+  }
+
+  /** The leader has spare nodes, but each placement has one whose link is saturated. */
+  @Test
+  void uploadsAreWrittenOnceIfEverySpareNodeIsSlowToo() {
+    hasSpareNode = true;
+    int uploadCount = uploadOverSlowLink(800);
+    KnownBugs.expectFailure(
+        "K1226",
+        placementCount > uploadCount,
+        "%d uploads took %d placements".formatted(uploadCount, placementCount));
+  }
+
+  /** The relay's health check reports this state, and clients then send their uploads again. */
+  @Test
+  void relayStaysLiveWhileAnOverloadedLeaderAnswersLate() {
+    HeartbeatSender heartbeats =
+        new HeartbeatSender(
+            createContext("relay").leader(),
+            new NodeLineage(),
+            loop,
+            HeartbeatRequest::getDefaultInstance,
+            _ -> {});
+    heartbeats.start();
+    loop.runUntil(heartbeats::isLive, 1_000);
+    network.responseDelayMillis = _ -> 3_000;
+    loop.runFor(10_000);
+    KnownBugs.expectFailure(
+        "K38", !heartbeats.isLive(), "replies after 3 s made the relay unhealthy");
   }
 
   @Test
@@ -103,12 +131,31 @@ class UploadRelayTest {
     assertTrue(upload.resultNow().getVersion() > 0);
   }
 
+  /** Returns the number of uploads, all of which must succeed. */
+  private int uploadOverSlowLink(long pieceMillis) {
+    network.requestDelayMillis =
+        call -> {
+          if (!call.method().equals(BlobMethods.PUT_BLOB) || !call.to().startsWith("storage-a")) {
+            return 1;
+          }
+          linkIdleMillis = Math.max(linkIdleMillis, loop.getMillis()) + pieceMillis;
+          return linkIdleMillis - loop.getMillis();
+        };
+    List<CompletableFuture<TileAcknowledgement>> uploads = new ArrayList<>();
+    for (int index = 0; index < 12; index++) {
+      uploads.add(startUpload());
+    }
+    loop.runUntil(() -> uploads.stream().allMatch(CompletableFuture::isDone), 600_000);
+    uploads.forEach(upload -> assertEquals(1, upload.resultNow().getVersion()));
+    return uploads.size();
+  }
+
   private CompletableFuture<PlaceTileResponse> placeTile() {
     PlaceTileResponse.Builder placement =
         PlaceTileResponse.newBuilder()
             .setBlobId(++placementCount)
             .setHasLease(true)
-            .setHasNoSpareNode(true);
+            .setHasNoSpareNode(!hasSpareNode);
     STORAGE_IDS.forEach(id -> placement.addTargetsBuilder().setNodeId(id).setAddress(id + ":1"));
     return CompletableFuture.completedFuture(placement.build());
   }
