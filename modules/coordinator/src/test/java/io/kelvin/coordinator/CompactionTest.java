@@ -32,6 +32,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -258,6 +259,37 @@ final class CompactionTest {
       loseCopies(listSegmentIds().getFirst(), 2);
     }
     assertEquals(ErrorCode.DATA_UNAVAILABLE, compactDataset().error().getCode());
+  }
+
+  /** K1229. */
+  @Test
+  void continuesOnceTheTileOfAnUnrecoverableSegmentIsDeleted() {
+    loseFirstTileAndItsSegment();
+    assertEquals(ErrorCode.DATA_UNAVAILABLE, compactDataset().error().getCode());
+    deleteTile("tile-0");
+    CompactionStatus status = compactDataset();
+    assertNull(status.error());
+    assertEquals(0, status.uncompactedTileCount());
+  }
+
+  @Test
+  void keepsALostInputThatReturnsDuringItsRelease() {
+    long tileId = loseFirstTileAndItsSegment();
+    cluster.loop.runFor(10_000);
+    AtomicBoolean isVerifying = new AtomicBoolean();
+    cluster.network.responseDelayMillis =
+        call -> {
+          boolean isConfirmation = call.method().equals(BlobMethods.CONFIRM_BLOB);
+          if (isConfirmation) {
+            isVerifying.set(true);
+          }
+          return isConfirmation ? 3_000 : 1;
+        };
+    deleteTile("tile-0");
+    cluster.loop.runUntil(isVerifying::get, 10_000);
+    cluster.storageNodes.getFirst().tiles.add(tileId);
+    cluster.loop.runFor(TestCluster.RETENTION_MILLIS - 20_000);
+    assertTrue(cluster.storageNodes.getFirst().tiles.contains(tileId));
   }
 
   @Test
@@ -802,6 +834,19 @@ final class CompactionTest {
             .map(request -> request.getInputsCount())
             .distinct()
             .toList());
+  }
+
+  /** Returns the tile's blob id. The swap's other inputs take all the space of compaction. */
+  private long loseFirstTileAndItsSegment() {
+    featureLevel = FeatureLevels.LATEST;
+    startCluster(false, 1, 100);
+    long tileId = cluster.getLiveTiles().getFirst().getBlobId();
+    try (LayoutPins.Pin _ = cluster.getLeader().term().getLayoutPins().pinLayout(DATASET)) {
+      cluster.await(requestCompaction(Long.MAX_VALUE, 30_000));
+      cluster.storageNodes.forEach(node -> node.tiles.remove(tileId));
+      loseCopies(listSegmentIds().getFirst(), 2);
+    }
+    return tileId;
   }
 
   private boolean isCatalogFull() {

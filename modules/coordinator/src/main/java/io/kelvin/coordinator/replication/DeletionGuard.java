@@ -100,14 +100,16 @@ public final class DeletionGuard {
   public CompletableFuture<Boolean> releaseFiles(String dataset, UnreleasedSwap swap) {
     ReleaseFiles command =
         ReleaseFiles.newBuilder().setDataset(dataset).setLayoutVersion(swap.version()).build();
+    Set<Long> lostInputIds = findLostInputIds(swap);
     return retainedReadings
-        .findSuccessors(dataset, swap)
+        .findSuccessors(dataset, swap, lostInputIds)
         .thenCompose(
             successorIds -> {
               RedundancyCheck check = new RedundancyCheck(checkContext, null);
               return check
                   .verifyAllFiles(successorIds)
-                  .thenCompose(_ -> submitRelease(command, swap, check, successorIds));
+                  .thenCompose(
+                      _ -> submitRelease(command, swap, lostInputIds, check, successorIds));
             });
   }
 
@@ -212,8 +214,24 @@ public final class DeletionGuard {
     return isVerified;
   }
 
+  /** Returns the inputs without a recorded replica, whose release deletes no file. */
+  private Set<Long> findLostInputIds(UnreleasedSwap swap) {
+    if (!replicaSets.hasUnreadableTiles()) {
+      return Set.of();
+    }
+    return swap.inputBlobIds().stream()
+        .flatMap(blobId -> catalog.findTile(blobId).stream())
+        .filter(file -> file.getReplicaNodeNumbersCount() == 0)
+        .map(TileRecord::getBlobId)
+        .collect(Collectors.toSet());
+  }
+
   private CompletableFuture<Boolean> submitRelease(
-      ReleaseFiles command, UnreleasedSwap swap, RedundancyCheck check, Set<Long> successorIds) {
+      ReleaseFiles command,
+      UnreleasedSwap swap,
+      Set<Long> lostInputIds,
+      RedundancyCheck check,
+      Set<Long> successorIds) {
     if (!successorIds.stream().allMatch(check::isRedundant)) {
       return CompletableFuture.completedFuture(false);
     }
@@ -231,9 +249,13 @@ public final class DeletionGuard {
                   command.getDataset(),
                   successorIds.stream().map(Long::toHexString).toList(),
                   segmentIds);
-              deletePurgedFiles(result.getPurgedTilesList());
+              // A copy of a lost input that has returned meanwhile is left to collectFiles.
+              deletePurgedFiles(
+                  result.getPurgedTilesList().stream()
+                      .filter(file -> !lostInputIds.contains(file.getBlobId()))
+                      .toList());
               return result.getHasMore()
-                  ? submitRelease(command, swap, check, successorIds)
+                  ? submitRelease(command, swap, lostInputIds, check, successorIds)
                   : CompletableFuture.completedFuture(true);
             });
   }

@@ -20,6 +20,9 @@ final class RetainedReadings {
   /** The tiles and files that one step of the event loop looks up. */
   private static final int MAX_STEP_COUNT = 1_024;
 
+  /** The value of SegmentRecord.member_end_versions for a live member. */
+  private static final long LIVE_END_VERSION = Long.MAX_VALUE;
+
   private final LeaderTerm term;
   private final Catalog catalog;
 
@@ -31,20 +34,28 @@ final class RetainedReadings {
   /**
    * Returns the blob ids of the files that replace the inputs of the dataset's first unreleased
    * {@code swap}. Unless tiles have moved, an earlier segment shared a layout with the inputs, and
-   * so has none of their chunks.
+   * so has none of their chunks. The ended tiles of {@code lostInputIds} need no successor.
    */
-  CompletableFuture<Set<Long>> findSuccessors(String dataset, UnreleasedSwap swap) {
+  CompletableFuture<Set<Long>> findSuccessors(
+      String dataset, UnreleasedSwap swap, Set<Long> lostInputIds) {
     Set<Long> versions = new TreeSet<>();
     Set<Long> movedVersions = new TreeSet<>();
     for (long blobId : swap.inputBlobIds()) {
       SegmentRecord segment = catalog.findSegment(blobId).orElse(null);
+      boolean isLost = lostInputIds.contains(blobId);
       if (segment == null) {
-        catalog.findTile(blobId).ifPresent(tile -> versions.add(tile.getVersion()));
+        catalog
+            .findTile(blobId)
+            .filter(tile -> !isLost || tile.getEndVersion() == 0)
+            .ifPresent(tile -> versions.add(tile.getVersion()));
         continue;
       }
       for (int index = 0; index < segment.getMemberEndVersionsCount(); index++) {
-        (segment.getMemberEndVersions(index) == 0 ? movedVersions : versions)
-            .add(segment.getContent().getMemberVersions(index));
+        long endVersion = segment.getMemberEndVersions(index);
+        if (!isLost || endVersion == LIVE_END_VERSION) {
+          (endVersion == 0 ? movedVersions : versions)
+              .add(segment.getContent().getMemberVersions(index));
+        }
       }
     }
     Map<Long, Boolean> isEarlierByBlobId = new HashMap<>();
