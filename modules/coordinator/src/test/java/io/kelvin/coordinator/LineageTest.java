@@ -11,6 +11,7 @@ import io.kelvin.coordinator.leader.LeaderServices;
 import io.kelvin.coordinator.membership.Node;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
+import io.kelvin.fakes.KnownBugs;
 import io.kelvin.protocol.FeatureLevels;
 import io.kelvin.protocol.LeaderMethods;
 import io.kelvin.protocol.proto.AcceptQuery;
@@ -377,6 +378,27 @@ class LineageTest {
     cluster.await(enableCollection(1));
     cluster.loop.runFor(COLLECTION_MILLIS);
     cluster.storageNodes.forEach(storage -> assertEquals(1, storage.tiles.size()));
+  }
+
+  @Test
+  void confirmedDiskReturnsAfterAStartWithoutItBeforeAnUpgrade() throws IOException {
+    cluster = new TestCluster(4, 1);
+    FakeNode storage = cluster.storageNodes.getFirst();
+    storage.startWithDisk(1, false);
+    cluster.loop.runFor(3_000);
+    restoreBackup(captureCatalog(cluster.catalog));
+    cluster.await(enableCollection(0));
+    storage.startWithDisk(2, true);
+    cluster.loop.runFor(COLLECTION_MILLIS);
+    assertEquals(Node.State.LIVE, cluster.getState(storage));
+
+    storage.startWithDisk(1, false);
+    cluster.loop.runFor(COLLECTION_MILLIS);
+    boolean isRefused = cluster.getState(storage) != Node.State.LIVE;
+    if (isRefused) {
+      assertRefused(storage, "remove-node");
+    }
+    KnownBugs.expectFailure("K1230", isRefused, "the disk that was confirmed is refused");
   }
 
   @Test
