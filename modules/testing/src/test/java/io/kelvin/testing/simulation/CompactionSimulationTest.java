@@ -2,6 +2,7 @@ package io.kelvin.testing.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import io.kelvin.protocol.FeatureLevels;
 import java.nio.file.Path;
 import java.util.EnumSet;
 import java.util.List;
@@ -42,6 +43,16 @@ class CompactionSimulationTest {
     if (SEEDS.seedCount() >= MIN_SEED_COUNT_FOR_EVENTS) {
       assertEquals(EnumSet.allOf(CompactionEvent.class), eventCounts.keySet());
     }
+  }
+
+  @Test
+  void promisesHoldAtTheLatestFeatureLevel() {
+    SeedRange.readProperties(300)
+        .runSimulations(
+            "the load with compaction at the latest feature level",
+            seed ->
+                createSimulation(seed, SEEDS.isTraced()).withMaxFeatureLevel(FeatureLevels.LATEST),
+            (_, _) -> {});
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.kelvin.testing.simulation;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.kelvin.protocol.FeatureLevels;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.EnumSet;
@@ -73,6 +74,16 @@ class SimulationTest {
         .runSimulations(
             "the load with whole tile units",
             seed -> createSimulation(seed, SEEDS.isTraced()).withWholeUnits(),
+            (_, _) -> {});
+  }
+
+  @Test
+  void promisesHoldAtTheLatestFeatureLevel() {
+    SeedRange.readProperties(300)
+        .runSimulations(
+            "the random load at the latest feature level",
+            seed ->
+                createSimulation(seed, SEEDS.isTraced()).withMaxFeatureLevel(FeatureLevels.LATEST),
             (_, _) -> {});
   }
 

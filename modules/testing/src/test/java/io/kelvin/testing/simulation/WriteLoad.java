@@ -299,6 +299,12 @@ final class WriteLoad {
   private void trackSwaps(Command command, CommandResult result) {
     if (command.hasSwapFiles()) {
       swapVersions.add(result.getLayoutVersion());
+    } else if (command.hasMoveTiles() || command.hasExpire()) {
+      // From feature level 6 on, a move and a purge that retires a segment start a layout too.
+      long layoutVersion = cluster.catalog.getFileLayout(TestQuery.DATASET).getVersion();
+      if (layoutVersion > 0) {
+        swapVersions.add(layoutVersion);
+      }
     }
   }
 
