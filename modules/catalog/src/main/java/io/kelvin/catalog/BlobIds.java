@@ -186,10 +186,11 @@ final class BlobIds {
   }
 
   /**
-   * A later backup can name the file, whether this catalog has never known it or has released it.
+   * A later backup can name the file, whether this catalog has never known it, or has purged or
+   * released it. Every id from before a restore is below the id of the generation that it starts.
    */
   boolean isDeletionDelayed(long blobId) {
-    return isForeign(blobId) && !hasConfirmationDelayElapsed();
+    return (isForeign(blobId) || blobId < getGenerationId()) && !hasConfirmationDelayElapsed();
   }
 
   /** A restore by an earlier release did not record where the backup's ids end. */

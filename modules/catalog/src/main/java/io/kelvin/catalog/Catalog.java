@@ -297,9 +297,9 @@ public interface Catalog {
 
   /**
    * Returns whether every copy of a tile blob can be deleted: collection is enabled, and the id is
-   * below the watermark or released, and is not that of a file. Once true, this stays true. It is
-   * false for an id that another catalog, or this one after its restored backup, can have
-   * committed.
+   * below the watermark or released, and is not that of a file. Once true, this stays true, except
+   * during {@link #isDeletionDelayed}. It is false for an id that another catalog, or this one
+   * after its restored backup, can have committed.
    */
   boolean isCollectable(long blobId);
 
@@ -316,7 +316,8 @@ public interface Catalog {
   boolean isForeign(long blobId);
 
   /**
-   * Returns whether the id is foreign, and the delay after the latest confirmation has not ended.
+   * Returns whether the id is foreign or from before a restore, and the delay after the latest
+   * confirmation has not ended.
    */
   boolean isDeletionDelayed(long blobId);
 

@@ -1,6 +1,7 @@
 package io.kelvin.catalog;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.kelvin.protocol.proto.EnableCollection;
@@ -25,7 +26,7 @@ class BlobIdsTest {
     long firstId = ids.reserveRange(ReserveBlobRange.getDefaultInstance(), 0);
     assertEquals(wasRestored, ids.needsConfirmation(150, 1));
     ids.enableCollection(EnableCollection.newBuilder().setLastConfirmedNodeNumber(1).build());
-    assertEquals(!wasRestored, ids.isInCollectionRange(150, 1));
+    assertFalse(ids.isInCollectionRange(150, 1));
     ids.advanceWatermark(firstId);
     assertTrue(ids.isInCollectionRange(150, 1));
   }

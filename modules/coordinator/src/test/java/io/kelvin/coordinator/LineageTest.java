@@ -246,6 +246,21 @@ class LineageTest {
   }
 
   @Test
+  void filesFromLongBeforeTheBackupAreKeptForTheUploadTimeoutAfterTheirPurge() throws IOException {
+    cluster.ingestTiles(3);
+    cluster.loop.runFor(COLLECTION_MILLIS);
+    cluster.getLiveTiles().forEach(tile -> deleteTile(tile.getTileId()));
+    byte[] backup = captureCatalog(cluster.catalog);
+    restoreBackup(backup);
+    cluster.loop.runFor(2 * TestCluster.RETENTION_MILLIS);
+    cluster.await(enableCollection(0));
+    cluster.loop.runFor(TestCluster.UPLOAD_TIMEOUT_MILLIS - 1_000);
+    assertEquals(0, cluster.catalog.getReplicaCount(cluster.getMember(node).getNumber()));
+    assertEquals(3, node.tiles.size());
+    cluster.loop.runUntil(node.tiles::isEmpty, COLLECTION_MILLIS);
+  }
+
+  @Test
   void confirmedTilesAreKeptForTheUploadTimeout() throws IOException {
     byte[] backup = captureCatalog(cluster.catalog);
     cluster.ingestTiles(3);

@@ -162,9 +162,10 @@ final class CollectionSwitch {
     }
     if (tileCount > 0) {
       LOG.warn("an operator has confirmed the deletion of {} unknown tiles: {}", tileCount, kinds);
-    } else if (result.unconfirmedIds.isEmpty()) {
+    } else if (result.unconfirmedIds.isEmpty() && term.getCatalog().isCollectionEnabled()) {
       return CompletableFuture.completedFuture(null);
     }
+    // The reservation starts the delay of Catalog.isDeletionDelayed.
     return blobIds.reserveRange(
         Objects.requireNonNullElse(result.unconfirmedIds.floor(MAX_COLLECTED_BLOB_ID), 0L) + 1);
   }

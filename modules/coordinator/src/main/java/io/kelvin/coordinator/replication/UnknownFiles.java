@@ -87,6 +87,7 @@ final class UnknownFiles {
             blobId ->
                 !catalog.isCollectionEnabled()
                     || catalog.isForeign(blobId)
+                    || catalog.isDeletionDelayed(blobId)
                     || catalog.isCollectable(blobId)
                     || catalog.findTileByBlobId(blobId).isPresent())
         .map(blobId -> files.computeIfAbsent(blobId, StoredFile::new));
