@@ -1,7 +1,6 @@
 package io.kelvin.catalog;
 
 import io.kelvin.consensus.LogIdentity;
-import io.kelvin.consensus.SnapshotStore;
 import io.kelvin.protocol.proto.UserRecord;
 import java.io.BufferedInputStream;
 import java.io.IOException;
@@ -40,8 +39,7 @@ public final class CatalogBackup {
     String sha256 = HexFormat.of().formatHex(digest.digest());
     tables.blobIds.endGeneration();
     tables.compactionSteps.removeCompactionsBelow(Long.MAX_VALUE);
-    LogIdentity.recordRestore(raftDirectory, sha256);
-    SnapshotStore.initializeDirectory(raftDirectory, tables.captureSnapshot());
+    LogIdentity.restoreLog(raftDirectory, sha256, tables.captureSnapshot());
     return new Summary(sha256, tables.history.getVersion(), tables.users.getUsers());
   }
 }

@@ -32,6 +32,7 @@ public final class LogIdentity {
   private static final String NEW_ORIGIN = "new";
   private static final String EARLIER_RELEASE_ORIGIN = "earlier-release";
   private static final String BACKUP_ORIGIN_PREFIX = "backup-";
+  private static final String UNFINISHED_RESTORE_ORIGIN = "unfinished-restore";
 
   private final Path file;
   private volatile LogId id = LogId.getDefaultInstance();
@@ -42,6 +43,12 @@ public final class LogIdentity {
   /** Reads the identity of {@code raftDirectory}, before its log is opened. */
   public LogIdentity(Path raftDirectory) {
     file = raftDirectory.resolve(FILE_NAME);
+    if (hasUnfinishedRestore(file)) {
+      throw new KelvinException(
+          ErrorCode.CORRUPT_DATA,
+          "the restore into %s was interrupted; empty the data directory, and repeat 'kelvin cluster restore'"
+              .formatted(raftDirectory));
+    }
     try {
       if (hasLog(raftDirectory)) {
         id = readId().orElse(LogId.newBuilder().setOrigin(EARLIER_RELEASE_ORIGIN).build());
@@ -63,13 +70,15 @@ public final class LogIdentity {
     }
   }
 
-  /** Records that {@code raftDirectory}, which has no log, is about to be filled from a backup. */
-  public static void recordRestore(Path raftDirectory, String backupHash) throws IOException {
+  /** Fills {@code raftDirectory} with the {@code snapshot} of a backup; fails if it has a log. */
+  public static void restoreLog(
+      Path raftDirectory, String backupHash, ReplicatedState.Snapshot snapshot) throws IOException {
+    Path file = raftDirectory.resolve(FILE_NAME);
     if (!hasLog(raftDirectory)) {
-      writeId(
-          raftDirectory.resolve(FILE_NAME),
-          LogId.newBuilder().setOrigin(BACKUP_ORIGIN_PREFIX + backupHash).build());
+      writeId(file, LogId.newBuilder().setOrigin(UNFINISHED_RESTORE_ORIGIN).build());
     }
+    SnapshotStore.initializeDirectory(raftDirectory, snapshot);
+    writeId(file, LogId.newBuilder().setOrigin(BACKUP_ORIGIN_PREFIX + backupHash).build());
   }
 
   /** Records the generation id that this member's log has committed. */
@@ -161,6 +170,17 @@ public final class LogIdentity {
   private static void writeId(Path file, LogId id) throws IOException {
     ChecksummedLine.writeLine(
         file, PREFIX + "%s %016x".formatted(id.getOrigin(), id.getGenerationId()));
+  }
+
+  private static boolean hasUnfinishedRestore(Path file) {
+    try {
+      return ChecksummedLine.readLine(file)
+          .filter(text -> text.startsWith(PREFIX + UNFINISHED_RESTORE_ORIGIN))
+          .isPresent();
+    } catch (IOException _) {
+      // The constructor reports a damaged file beside a log, and replaces any other.
+      return false;
+    }
   }
 
   private static boolean hasLog(Path raftDirectory) throws IOException {

@@ -103,6 +103,22 @@ class LogIdentityTest {
   }
 
   @Test
+  void interruptedRestoreDoesNotStartAsANewLog() {
+    Path raftDirectory = group.getDirectory("a");
+    ReplicatedState.Snapshot snapshot =
+        _ -> {
+          throw new IOException("interrupted");
+        };
+    assertThrows(IOException.class, () -> LogIdentity.restoreLog(raftDirectory, "0", snapshot));
+
+    for (int startCount = 0; startCount < 2; startCount++) {
+      KelvinException error =
+          assertThrows(KelvinException.class, () -> new LogIdentity(raftDirectory));
+      assertEquals(ErrorCode.CORRUPT_DATA, error.getCode());
+    }
+  }
+
+  @Test
   void membersThatWereRestoredFromDifferentBackupsDoNotStart() throws IOException {
     group.enableIdentities();
     for (String id : IDS) {
@@ -245,8 +261,7 @@ class LogIdentityTest {
   private void restoreBackup(String id, String value) throws IOException {
     ListState backup = new ListState();
     backup.apply(StringValue.of(value));
-    LogIdentity.recordRestore(group.getDirectory(id), value);
-    SnapshotStore.initializeDirectory(group.getDirectory(id), backup.captureSnapshot());
+    LogIdentity.restoreLog(group.getDirectory(id), value, backup.captureSnapshot());
   }
 
   /** Watches for ten election timeouts, in which a matching member would catch up. */
