@@ -25,6 +25,7 @@ public final class NodeLineage {
   private static final Logger LOG = LoggerFactory.getLogger(NodeLineage.class);
   private static final String FILE_NAME = "lineage";
   private static final String PREFIX = "kelvin-lineage 1 ";
+  private static final int SECTOR_BYTES = 512;
   private static final Pattern LINE = Pattern.compile(PREFIX + "[0-9a-f]{16}( [0-9a-f]{16})+");
 
   private final @Nullable Path file;
@@ -115,7 +116,11 @@ public final class NodeLineage {
             .map(id -> HexFormat.of().toHexDigits(id))
             .collect(Collectors.joining(" "));
     try {
-      ChecksummedLine.writeLine(file, PREFIX + ids);
+      if (ChecksummedLine.appendChecksum(PREFIX + ids).length() < SECTOR_BYTES) {
+        ChecksummedLine.writeLineOnFullDisk(file, PREFIX + ids);
+      } else {
+        ChecksummedLine.writeLine(file, PREFIX + ids);
+      }
       isUnsaved = false;
     } catch (IOException failure) {
       if (!isUnsaved) {

@@ -48,6 +48,15 @@ class NodeLineageTest {
   }
 
   @Test
+  void laterGenerationIsSavedOnADiskThatTakesNoNewFile() throws IOException {
+    openLineage().adoptLineage(LINEAGE);
+    Files.createDirectory(directory.resolve("lineage.tmp"));
+    Lineage later = LINEAGE.toBuilder().setGenerationId(10).addEarlierGenerationIds(9).build();
+    openLineage().adoptLineage(later);
+    assertEquals(later, describe(openLineage()).getLineage());
+  }
+
+  @Test
   void corruptFileIsRefused() throws IOException {
     openLineage().adoptLineage(LINEAGE);
     Path file = directory.resolve("lineage");

@@ -396,6 +396,47 @@ class CatalogBackupTest {
     assertTrue(error.getMessage().contains(expected), error.getMessage());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void positionOfALaterGenerationWithoutASnapshotMakesTheBackupIncomplete(boolean isLineageSaved)
+      throws IOException {
+    startClusterAtLatestLevel(3);
+    long generationId = cluster.catalog.getGenerationId();
+    FakeNode node = cluster.storageNodes.getFirst();
+    // After the restore of an older file, neither number need exceed the earlier generation's.
+    node.position = node.position.toBuilder().setGenerationId(generationId + 1).build();
+    if (isLineageSaved) {
+      node.lineage =
+          node.lineage.toBuilder()
+              .setGenerationId(generationId + 1)
+              .addEarlierGenerationIds(generationId)
+              .build();
+    }
+
+    String reason = rebuildWithout(List.of()).findIncompleteness().orElseThrow();
+
+    assertTrue(reason.contains("%016x".formatted(generationId + 1)), reason);
+    RebuiltCatalog selected =
+        CatalogRebuilder.rebuildCatalog(
+            openSourcesWithout(List.of()), OptionalLong.of(generationId));
+    assertTrue(selected.findIncompleteness().isEmpty());
+  }
+
+  @Test
+  void positionOfAReplacedGenerationLeavesTheBackupComplete() throws IOException {
+    startClusterAtLatestLevel(3);
+    FakeNode node = cluster.storageNodes.getFirst();
+    var replacedPosition = node.position;
+    cluster.restoreBackup(encode(cluster.catalog), directory);
+    cluster.loop.runFor(INTERVAL_MILLIS);
+    node.position = replacedPosition;
+
+    RebuiltCatalog rebuilt = rebuildWithout(List.of());
+
+    assertEquals(cluster.catalog.getGenerationId(), rebuilt.catalog().getGenerationId());
+    assertTrue(rebuilt.findIncompleteness().isEmpty());
+  }
+
   @Test
   void twoAbsentNodesMakeARestoreUncertain() throws IOException {
     startCluster(4, 1, BUFFER_BYTES);

@@ -113,7 +113,6 @@ public final class CatalogRebuilder {
         .distinct()
         .forEach(snapshot -> plans.add(new Plan(snapshot, graph.findPath(snapshot))));
     long maxEndVersion = plans.stream().mapToLong(Plan::getEndVersion).max().orElse(0);
-    List<CatalogPosition> positions = listRecordedPositions(isGenerationExplicit);
     while (!plans.isEmpty()) {
       Plan plan = plans.remove();
       Optional<CatalogState> catalog = readSnapshot(plan.snapshot());
@@ -122,6 +121,9 @@ public final class CatalogRebuilder {
       }
       int matchingCount = replayCommands(catalog.get(), plan);
       if (matchingCount == plan.commands().size()) {
+        Set<Long> laterIds =
+            isGenerationExplicit ? Set.of() : findLaterGenerationIds(catalog.get().getLineage());
+        List<CatalogPosition> positions = listRecordedPositions(laterIds);
         return new RebuiltCatalog(
             catalog.get(),
             positions.stream()
@@ -130,6 +132,7 @@ public final class CatalogRebuilder {
             positions.stream()
                 .mapToLong(CatalogPosition::getChangeCount)
                 .reduce(graph.getMaxChangeCount(), Math::max),
+            List.copyOf(laterIds),
             findAbsentNodes(catalog.get()),
             damagedFiles);
       }
@@ -217,19 +220,36 @@ public final class CatalogRebuilder {
     return plan.commands().size();
   }
 
-  /** A later generation that has no snapshot yet can have acknowledged changes too. */
-  private List<CatalogPosition> listRecordedPositions(boolean isGenerationExplicit) {
-    List<CatalogPosition> positions = new ArrayList<>();
+  /**
+   * Returns the generations of the nodes' positions that the rebuilt one is not known to have
+   * replaced. They can have acknowledged changes without a snapshot. A node's own lineage is no
+   * evidence against that, since its write can have failed.
+   */
+  private Set<Long> findLaterGenerationIds(Lineage rebuilt) {
+    Set<Long> laterIds = new TreeSet<>();
+    Set<Long> excludedIds = new TreeSet<>(List.of(0L, generationId));
+    excludedIds.addAll(rebuilt.getEarlierGenerationIdsList());
     for (BackupSource source : sources) {
-      CatalogPosition position = source.listing().getPosition();
-      boolean isLater =
-          source.listing().getLineage().getEarlierGenerationIdsList().contains(generationId)
-              && source.listing().getLineage().getGenerationId() == position.getGenerationId();
-      if (position.getGenerationId() == generationId || (isLater && !isGenerationExplicit)) {
-        positions.add(position);
+      Lineage lineage = source.listing().getLineage();
+      if (lineage.getClusterId() == 0 || lineage.getClusterId() == rebuilt.getClusterId()) {
+        laterIds.add(source.listing().getPosition().getGenerationId());
+      }
+      if (lineage.getGenerationId() == generationId) {
+        excludedIds.addAll(lineage.getEarlierGenerationIdsList());
       }
     }
-    return positions;
+    laterIds.removeAll(excludedIds);
+    return laterIds;
+  }
+
+  private List<CatalogPosition> listRecordedPositions(Set<Long> laterGenerationIds) {
+    return sources.stream()
+        .map(source -> source.listing().getPosition())
+        .filter(
+            position ->
+                position.getGenerationId() == generationId
+                    || laterGenerationIds.contains(position.getGenerationId()))
+        .toList();
   }
 
   /**

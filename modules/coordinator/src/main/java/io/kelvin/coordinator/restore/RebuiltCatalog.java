@@ -10,6 +10,7 @@ import java.util.Optional;
  *
  * @param latestKnownVersion the highest version that a storage node has recorded
  * @param latestKnownChangeCount the same for {@code CatalogPosition.change_count}
+ * @param laterGenerationIds those that have recorded a position, but have no snapshot
  * @param absentNodeIds the catalog's storage nodes whose files were not read
  * @param damagedFiles each as {@code NODE_ID/NAME: REASON}
  */
@@ -17,6 +18,7 @@ public record RebuiltCatalog(
     CatalogState catalog,
     long latestKnownVersion,
     long latestKnownChangeCount,
+    List<Long> laterGenerationIds,
     List<String> absentNodeIds,
     List<String> damagedFiles) {
 
@@ -38,6 +40,11 @@ public record RebuiltCatalog(
       return Optional.of(
           "the backups end at version %d, and lack %d later changes of users, nodes, layouts or retention%s"
               .formatted(catalog.getVersion(), missingChangeCount, absence));
+    }
+    if (!laterGenerationIds.isEmpty()) {
+      return Optional.of(
+          "the backups end at version %d, and lack any change of the later generation %016x, which has no snapshot%s"
+              .formatted(catalog.getVersion(), laterGenerationIds.getFirst(), absence));
     }
     return absentNodeIds.isEmpty()
             || absentNodeIds.size() < CatalogBackups.getRequiredNodeCount(catalog)
