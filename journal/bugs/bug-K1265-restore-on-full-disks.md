@@ -5,7 +5,7 @@
   `is_complete: true`. Its restore counted the deleted tile and accepted the token. A storage node that restarted after `enable-collection` was also refused.
 - **Cause.** `lineage` was replaced through a new file, which needs a block, while `catalog-position` is overwritten in place. `CatalogRebuilder` counted a later generation's position only if `lineage` named it.
   It also compared only the numbers, which need not be higher after the restore of an older file.
-- **Fix.** `lineage` is overwritten in place on a full disk, while it fits one sector, which is 27 restores. Without `--generation`, the position of any generation that the rebuilt one is not known to have
+- **Fix.** On a full disk, `disk-id` and `lineage` are overwritten in place, the latter while it fits one sector, which is 27 restores. Without `--generation`, the position of any generation that the rebuilt one is not known to have
   replaced makes the backup incomplete. The second part does not depend on the first.
 - **Cost.** A generation without a snapshot needs `--allow-incomplete` even if it has acknowledged nothing.
 - **Tests.** `CatalogBackupTest.positionOfALaterGenerationWithoutASnapshotMakesTheBackupIncomplete` and `NodeLineageTest.laterGenerationIsSavedOnADiskThatTakesNoNewFile`.

@@ -158,7 +158,8 @@ public final class DataDirectory implements AutoCloseable {
   private static long createDiskId(Path file) {
     try {
       long diskId = new SecureRandom().nextLong() | 1;
-      ChecksummedLine.writeLine(file, "kelvin-disk 1 " + HexFormat.of().toHexDigits(diskId));
+      ChecksummedLine.writeLineOnFullDisk(
+          file, "kelvin-disk 1 " + HexFormat.of().toHexDigits(diskId));
       return diskId;
     } catch (IOException failure) {
       LOG.warn("cannot write {}: {}", file, failure.toString());

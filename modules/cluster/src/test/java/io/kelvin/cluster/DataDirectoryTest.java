@@ -15,6 +15,8 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DataDirectoryTest {
   @TempDir Path directory;
@@ -60,10 +62,14 @@ class DataDirectoryTest {
   }
 
   /** K1223. */
-  @Test
-  void newGenerationRenewsTheDiskId() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void newGenerationRenewsTheDiskId(boolean isDiskFull) throws IOException {
     long renewedId;
     try (DataDirectory first = open("s1")) {
+      if (isDiskFull) {
+        Files.createDirectory(directory.resolve("disk-id.tmp"));
+      }
       long copiedId = first.getDiskId();
       first
           .openStorageLineage(List::of)
