@@ -68,6 +68,7 @@ One file per design decision, with every option, its numbers and the wrong guess
 - [Recovering results](result-recovery.md)
 - [A seeded simulation of the whole cluster](simulation.md)
 - [Promise audit](promise-audit.md)
+- [Statements that contradicted each other](disagreements.md)
 - [Failing in time when all replicas hang](hung-storage.md)
 - [Fault tests with a tile cache](caches-in-fault-tests.md)
 - [Outages, maintenance, and a node's status](outages.md)
