@@ -67,20 +67,72 @@ def test_items_with_different_units_do_not_share_a_variable(client: kelvin.Clien
         client.ingest("units", stac=write_item(server, 2, **{"raster:bands": [{"unit": "degC"}]}))
 
 
-@pytest.mark.xfail(raises=pytest.fail.Exception, reason="K1107: a band of another name gets the collection's scale")
-def test_band_that_the_collection_lacks_gets_no_scale(client: kelvin.Client, server: FileServer) -> None:
-    write_raster(server.directory / "download/0", 10, 10)
-    url = write_item(server, 0, bands=[{"name": "red"}, {"name": "swir16"}])
+def write_item_in_collection(server: FileServer, asset: dict[str, object], definition: dict[str, object]) -> str:
+    url = write_item(server, 0, **asset)
     item = json.loads((server.directory / "0.json").read_text()) | {"links": [{"rel": "collection", "href": "c.json"}]}
     (server.directory / "0.json").write_text(json.dumps(item))
-    bands = [{"name": "red", "raster:scale": 2}, {"name": "nir", "raster:scale": 3}]
-    (server.directory / "c.json").write_text(json.dumps({"item_assets": {"red": {"bands": bands}}}))
-    try:
-        client.ingest("other_band", stac=url)
-    except kelvin.IngestError:
-        return
-    if sum_by_day(client, "other_band", "band_2") == {0: 330}:
-        pytest.fail("swir16 has the scale of nir")
+    (server.directory / "c.json").write_text(json.dumps({"item_assets": {"red": definition}}))
+    return url
+
+
+SCALED_BANDS = [{"name": "red", "raster:scale": 2}, {"name": "nir", "raster:scale": 3}]
+
+
+@pytest.mark.parametrize(
+    ("dataset", "asset"),
+    [
+        ("other_case", {"bands": [{"name": "NIR"}, {"name": "Red"}]}),
+        ("raster_names", {"raster:bands": [{"name": "nir"}, {"name": "red"}]}),
+    ],
+)
+def test_collection_scales_bands_by_name(
+    client: kelvin.Client, server: FileServer, dataset: str, asset: dict[str, object]
+) -> None:
+    write_raster(server.directory / "download/0", 10, 10)
+    client.ingest(dataset, stac=write_item_in_collection(server, asset, {"bands": SCALED_BANDS}))
+    assert [sum_by_day(client, dataset, name) for name in ("band_1", "band_2")] == [{0: 330}, {0: 220}]
+
+
+@pytest.mark.parametrize(
+    ("dataset", "asset", "defined_bands", "cause"),
+    [
+        ("other_band", {"bands": [{"name": "red"}, {"name": "swir16"}]}, SCALED_BANDS, "'swir16' matches no"),
+        ("short_collection", {}, SCALED_BANDS[:1], "only 1 band"),
+        ("short_item", {"bands": SCALED_BANDS[:1]}, [], "only 1 band"),
+    ],
+)
+def test_band_without_an_entry_needs_a_scale(
+    client: kelvin.Client,
+    server: FileServer,
+    dataset: str,
+    asset: dict[str, object],
+    defined_bands: list[object],
+    cause: str,
+) -> None:
+    write_raster(server.directory / "download/0", 10, 10)
+    url = write_item_in_collection(server, asset, {"bands": defined_bands})
+    with pytest.raises(kelvin.IngestError, match=f"{cause}.*--scale band_2="):
+        client.ingest(dataset, stac=url)
+    client.ingest(dataset, stac=url, scales={"band_2": (5, 0)})
+    assert [sum_by_day(client, dataset, name) for name in ("band_1", "band_2")] == [{0: 220}, {0: 550}]
+
+
+def test_scale_of_asset_applies_beyond_its_list_of_bands(client: kelvin.Client, server: FileServer) -> None:
+    write_raster(server.directory / "download/0", 10, 10, 10)
+    client.ingest("unlisted", stac=write_item(server, 0, bands=[{"name": "a"}, {"name": "b"}], **{"raster:scale": 2}))
+    assert sum_by_day(client, "unlisted", "band_3") == {0: 220}
+
+
+@pytest.mark.parametrize(("fill", "expected_sum"), [("10", 0), ("nan", 110)])
+def test_nodata_of_unmatched_bands_needs_a_fill_value(
+    cluster: LocalCluster, client: kelvin.Client, server: FileServer, fill: str, expected_sum: int
+) -> None:
+    write_raster(server.directory / "download/0", 10)
+    url = write_item_in_collection(server, {"raster:bands": [{}]}, {"raster:bands": [{"nodata": 10}, {"nodata": 7}]})
+    with pytest.raises(kelvin.IngestError, match=r"lists 2 band.*--fill band_1="):
+        client.ingest(f"nodata_{fill}", stac=url)
+    cluster.run_command("ingest", f"nodata_{fill}", "--stac", url, "--fill", f"band_1={fill}")
+    assert sum(sum_by_day(client, f"nodata_{fill}", "band_1").values()) == expected_sum
 
 
 def test_time_from_name_precedes_layout_file(client: kelvin.Client, tmp_path: Path) -> None:

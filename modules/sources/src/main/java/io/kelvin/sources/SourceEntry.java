@@ -16,8 +16,8 @@ public record SourceEntry(
    * The asset {@code key} of an item.
    *
    * @param itemLocation names the item alone, without credentials, or is a placeholder
-   * @param bands in the file's order; a single entry is for them all
-   * @param collectionFailure why the item's collection could not be read, or does not fit the item
+   * @param bands in the file's order; a single entry is for all but {@code unmatchedBands}
+   * @param collectionFailure why the item's collection could not be read
    * @param bandNames in the file's order; empty where none is stated
    * @param itemBandCount the length of the item's list of bands if the packing is from it, or 0
    */
@@ -27,7 +27,8 @@ public record SourceEntry(
       List<Band> bands,
       @Nullable String collectionFailure,
       List<String> bandNames,
-      int itemBandCount) {}
+      int itemBandCount,
+      List<UnmatchedBands> unmatchedBands) {}
 
   /**
    * The packing of one band of a raster.
@@ -44,6 +45,22 @@ public record SourceEntry(
       boolean isScaledByCollection,
       boolean isFillFromCollection,
       String units) {}
+
+  /**
+   * The bands from {@code startIndex} to before {@code endIndex}, to which no entry of a list of
+   * bands can be assigned.
+   *
+   * @param band the packing that is stated for all bands
+   * @param mayHaveOtherScaling whether an entry has another scaling than {@code band}
+   * @param possibleFillValues those of the entries that {@code band} lacks
+   */
+  public record UnmatchedBands(
+      int startIndex,
+      int endIndex,
+      String reason,
+      Band band,
+      boolean mayHaveOtherScaling,
+      List<Double> possibleFillValues) {}
 
   public static SourceEntry ofFile(SourceFile file) {
     return new SourceEntry(file, null, null, null);

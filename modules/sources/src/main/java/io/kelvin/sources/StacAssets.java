@@ -60,11 +60,11 @@ record StacAssets(SourceStores stores, @Nullable String assetKey, Predicate<Stri
     StacBands bands = new StacBands(asset, properties, definition, assets.values());
     List<SourceEntry.Band> packings = List.of();
     int itemBandCount = 0;
+    List<SourceEntry.UnmatchedBands> unmatchedBands = List.of();
     try {
       packings = bands.parseBands();
       itemBandCount = bands.countInheritedBands();
-      collectionFailure =
-          collectionFailure != null ? collectionFailure : bands.findDefinitionMismatch();
+      unmatchedBands = bands.listUnmatchedBands();
     } catch (KelvinException failure) {
       // Invalid fields do not fail a NetCDF or HDF5 file, to which they would not apply.
       if (Stream.of(Json.getString(asset, "type", ""), file.getName())
@@ -82,7 +82,8 @@ record StacAssets(SourceStores stores, @Nullable String assetKey, Predicate<Stri
             packings,
             collectionFailure,
             bands.listBandNames(),
-            itemBandCount));
+            itemBandCount,
+            unmatchedBands));
   }
 
   /** A query may hold credentials, and without it the URL may name other items. */

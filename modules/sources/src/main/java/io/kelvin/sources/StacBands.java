@@ -4,10 +4,13 @@ import io.kelvin.core.Json;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -28,6 +31,7 @@ record StacBands(
     Collection<Object> allAssets) {
   private static final String SCALE = "raster:scale";
   private static final String OFFSET = "raster:offset";
+  private static final List<String> BAND_LIST_KEYS = List.of("bands", "eo:bands", "raster:bands");
   private static final List<String> NAME_KEYS = List.of("eo:common_name", "common_name", "name");
 
   /**
@@ -55,58 +59,127 @@ record StacBands(
         .collect(Collectors.toSet());
   }
 
-  /** Returns why the scaling of the collection's bands cannot be assigned to the asset's. */
-  @Nullable String findDefinitionMismatch() {
-    int assetBandCount = listBands(asset).size();
+  /** Returns the bands of the file to which the stated packings cannot be assigned. */
+  List<SourceEntry.UnmatchedBands> listUnmatchedBands() {
+    List<SourceEntry.UnmatchedBands> unmatched = new ArrayList<>();
+    List<Map<String, Object>> itemBands = listInheritedBands();
+    List<Optional<Map<String, Object>>> alignedBands = alignDefinedBands();
+    List<SourceEntry.Band> bands = parseEachBand(itemBands);
     List<Map<String, Object>> definedBands = listBands(definition);
-    if (definedBands.stream().noneMatch(StacBands::hasScaling)) {
-      return null;
+    for (int index = 0; index < alignedBands.size(); index++) {
+      if (alignedBands.get(index).isEmpty()) {
+        Map<String, Object> itemFields = mergeItemFields(itemBands, index, bands.size());
+        unmatched.add(
+            createUnmatchedBands(
+                index,
+                index + 1,
+                describeMismatch(index),
+                bands.get(index),
+                definedBands.stream()
+                    .map(band -> parseBand(itemFields, mergeFields(List.of(band, definition))))
+                    .toList()));
+      }
     }
-    int alignedCount = alignDefinedBands().size();
-    if (alignedCount == 0) {
-      return "it lists other bands for the asset than the item does";
+    if (!listBands(asset).isEmpty() || !alignedBands.isEmpty()) {
+      unmatched.add(
+          createUnmatchedBands(
+              bands.size(),
+              Integer.MAX_VALUE,
+              "it lists only %d band(s), which are taken as the file's first"
+                  .formatted(bands.size()),
+              parseBand(mergeFields(List.of(asset, properties)), definition),
+              bands));
     }
-    return assetBandCount > 0 && assetBandCount != alignedCount
-        ? "it lists %d band(s) for the asset, but the item lists %d"
-            .formatted(definedBands.size(), assetBandCount)
-        : null;
+    return unmatched;
+  }
+
+  private static SourceEntry.UnmatchedBands createUnmatchedBands(
+      int startIndex,
+      int endIndex,
+      String reason,
+      SourceEntry.Band known,
+      List<SourceEntry.Band> candidates) {
+    return new SourceEntry.UnmatchedBands(
+        startIndex,
+        endIndex,
+        reason,
+        known,
+        candidates.stream()
+            .anyMatch(
+                band ->
+                    !Objects.equals(band.scale(), known.scale())
+                        || !Objects.equals(band.offset(), known.offset())),
+        candidates.stream()
+            .flatMap(band -> band.nodataValues().stream())
+            .filter(value -> !known.nodataValues().contains(value))
+            .distinct()
+            .toList());
+  }
+
+  private String describeMismatch(int index) {
+    List<String> names = listBandNames(findNamingOwner(), BAND_LIST_KEYS);
+    List<String> definedNames = listBandNames(definition, BAND_LIST_KEYS);
+    return index < names.size() && !definedNames.isEmpty()
+        ? "the item's band '%s' matches no single one of its collection's %s"
+            .formatted(names.get(index), definedNames)
+        : "its collection lists %d band(s) for the asset, but the item lists %d"
+            .formatted(listBands(definition).size(), alignDefinedBands().size());
   }
 
   /**
-   * Returns the collection's bands in the order of the asset's names, if it has them all. Otherwise
-   * it returns them by index, or none if a name is at another index.
+   * Returns the collection's band for each of the asset's, or no element if the collection lists
+   * none. The index decides only between lists of equal length in which no name is at another
+   * index, and only if one of the two bands has no name or the names match.
    */
-  private List<Map<String, Object>> alignDefinedBands() {
+  private List<Optional<Map<String, Object>>> alignDefinedBands() {
     List<Map<String, Object>> definedBands = listBands(definition);
-    List<Set<Object>> assetNames = listNameSets(findNamingOwner());
-    List<Set<Object>> definedNames = listNameSets(definition);
-    if (assetNames.isEmpty() || definedNames.size() != definedBands.size()) {
-      return definedBands;
+    if (definedBands.isEmpty()) {
+      return List.of();
     }
-    List<Map<String, Object>> alignedBands = new ArrayList<>();
-    boolean isReordered = false;
-    for (int index = 0; index < assetNames.size(); index++) {
-      Set<Object> names = assetNames.get(index);
-      List<Integer> matches = findBestMatches(names, definedNames);
-      if (matches.contains(index) || matches.size() == 1) {
-        alignedBands.add(definedBands.get(matches.contains(index) ? index : matches.getFirst()));
+    List<Set<Object>> statedNames = listNameSets(findNamingOwner());
+    int bandCount =
+        IntStream.of(listBands(asset).size(), statedNames.size())
+            .filter(count -> count > 0)
+            .findFirst()
+            .orElse(definedBands.size());
+    List<Set<Object>> assetNames = keepIfOfLength(statedNames, bandCount);
+    List<Set<Object>> definedNames = keepIfOfLength(listNameSets(definition), definedBands.size());
+    List<List<Integer>> matchesByIndex =
+        assetNames.stream().map(names -> findBestMatches(names, definedNames)).toList();
+    boolean hasSameOrder =
+        bandCount == definedBands.size()
+            && IntStream.range(0, bandCount)
+                .allMatch(
+                    i -> matchesByIndex.get(i).isEmpty() || matchesByIndex.get(i).contains(i));
+    List<Optional<Map<String, Object>>> alignedBands = new ArrayList<>();
+    for (int index = 0; index < bandCount; index++) {
+      List<Integer> matches = matchesByIndex.get(index);
+      if (hasSameOrder
+          && (!matches.isEmpty()
+              || assetNames.get(index).isEmpty()
+              || definedNames.get(index).isEmpty())) {
+        alignedBands.add(Optional.of(definedBands.get(index)));
+      } else {
+        List<Map<String, Object>> matchedBands = matches.stream().map(definedBands::get).toList();
+        long packingCount =
+            matchedBands.stream().map(band -> parseBand(band, definition)).distinct().count();
+        alignedBands.add(matchedBands.stream().findFirst().filter(_ -> packingCount == 1));
       }
-      isReordered |= !matches.isEmpty() && !matches.contains(index);
     }
-    if (alignedBands.size() == assetNames.size()) {
-      return alignedBands;
-    }
-    return isReordered ? List.of() : definedBands;
+    return alignedBands;
   }
 
-  /** The item names the asset's bands if no asset lists any, and it permutes the collection's. */
+  /** A list of names that has another length than {@code bandCount} names none of these bands. */
+  private static List<Set<Object>> keepIfOfLength(List<Set<Object>> nameSets, int bandCount) {
+    return nameSets.size() == bandCount ? nameSets : Collections.nCopies(bandCount, Set.of());
+  }
+
+  /** The item names the asset's bands if no asset names any, and the collection names as many. */
   private Map<String, Object> findNamingOwner() {
     List<Set<Object>> itemNames = listNameSets(properties);
-    List<Set<Object>> definedNames = listNameSets(definition);
     boolean isNamedByItem =
         !itemNames.isEmpty()
-            && itemNames.size() == definedNames.size()
-            && itemNames.stream().noneMatch(names -> findBestMatches(names, definedNames).isEmpty())
+            && itemNames.size() == listNameSets(definition).size()
             && allAssets.stream()
                 .allMatch(other -> listNameSets(Json.asObject(other, "assets")).isEmpty());
     return isNamedByItem ? properties : asset;
@@ -125,7 +198,7 @@ record StacBands(
 
   /** Returns the names and common names of each band, or no band if none has one. */
   private static List<Set<Object>> listNameSets(Map<String, Object> owner) {
-    for (String key : List.of("bands", "eo:bands")) {
+    for (String key : BAND_LIST_KEYS) {
       List<?> bands = owner.get(key) instanceof List<?> list ? list : List.of();
       List<Set<Object>> nameSets = bands.stream().map(StacBands::collectNames).toList();
       if (nameSets.stream().anyMatch(names -> !names.isEmpty())) {
@@ -135,12 +208,20 @@ record StacBands(
     return List.of();
   }
 
+  /** Each name is there twice, once normalized, so that B04 matches B04 better than b4. */
   private static Set<Object> collectNames(@Nullable Object band) {
     return band instanceof Map<?, ?> fields
         ? NAME_KEYS.stream()
             .flatMap(key -> Stream.<Object>ofNullable(fields.get(key)))
+            .map(Object::toString)
+            .filter(name -> !name.isBlank())
+            .flatMap(name -> Stream.<Object>of(name, List.of(normalizeName(name))))
             .collect(Collectors.toSet())
         : Set.of();
+  }
+
+  private static String normalizeName(String name) {
+    return name.strip().toLowerCase(Locale.ROOT).replaceAll("(?<=[a-z])0+(?=\\d)", "");
   }
 
   /** The item's list counts unless the asset has its own, or it repeats those of other assets. */
@@ -162,29 +243,38 @@ record StacBands(
   }
 
   private List<SourceEntry.Band> parseBands(List<Map<String, Object>> itemBands) {
-    List<Map<String, Object>> assetBands = listBands(asset);
-    List<Map<String, Object>> definedBands = alignDefinedBands();
+    List<SourceEntry.Band> bands = parseEachBand(itemBands);
+    return listBands(asset).isEmpty() && bands.stream().distinct().count() == 1
+        ? List.of(bands.getFirst())
+        : bands;
+  }
+
+  private List<SourceEntry.Band> parseEachBand(List<Map<String, Object>> itemBands) {
+    List<Map<String, Object>> definedBands =
+        alignDefinedBands().stream().map(band -> band.orElse(Map.of())).toList();
     int bandCount =
-        Stream.of(assetBands, definedBands, itemBands)
+        Stream.of(listBands(asset), definedBands, itemBands)
             .mapToInt(List::size)
             .filter(size -> size > 0)
             .findFirst()
             .orElse(1);
-    List<SourceEntry.Band> bands = new ArrayList<>();
-    for (int index = 0; index < bandCount; index++) {
-      bands.add(
-          parseBand(
-              mergeFields(
-                  List.of(
-                      getBand(assetBands, index, bandCount),
-                      asset,
-                      getBand(itemBands, index, bandCount),
-                      properties)),
-              mergeFields(List.of(getBand(definedBands, index, bandCount), definition))));
-    }
-    return assetBands.isEmpty() && bands.stream().distinct().count() == 1
-        ? List.of(bands.getFirst())
-        : bands;
+    return IntStream.range(0, bandCount)
+        .mapToObj(
+            index ->
+                parseBand(
+                    mergeItemFields(itemBands, index, bandCount),
+                    mergeFields(List.of(getBand(definedBands, index, bandCount), definition))))
+        .toList();
+  }
+
+  private Map<String, Object> mergeItemFields(
+      List<Map<String, Object>> itemBands, int index, int bandCount) {
+    return mergeFields(
+        List.of(
+            getBand(listBands(asset), index, bandCount),
+            asset,
+            getBand(itemBands, index, bandCount),
+            properties));
   }
 
   private static Map<String, Object> getBand(
@@ -194,8 +284,14 @@ record StacBands(
 
   /** Returns the common name or else the name of each band; an empty string if it has neither. */
   List<String> listBandNames() {
-    return Stream.of(findNamingOwner(), definition)
-        .flatMap(owner -> Stream.of(owner.get("bands"), owner.get("eo:bands")))
+    List<String> keys = List.of("bands", "eo:bands");
+    List<String> names = listBandNames(findNamingOwner(), keys);
+    return names.isEmpty() ? listBandNames(definition, keys) : names;
+  }
+
+  private static List<String> listBandNames(Map<String, Object> owner, List<String> keys) {
+    return keys.stream()
+        .map(owner::get)
         .map(
             bands ->
                 bands instanceof List<?> list

@@ -288,7 +288,9 @@ class ListingsTest implements SourceListener {
         "/collection", "{'item_assets': {'red': {'raster:bands': [{'scale': 2}, {'scale': 3}]}}}");
     readStac(server.getUrl() + "/item");
     assertEquals(
-        "it lists 2 band(s) for the asset, but the item lists 1", getAsset().collectionFailure());
+        "its collection lists 2 band(s) for the asset, but the item lists 1",
+        getAsset().unmatchedBands().getFirst().reason());
+    assertTrue(getAsset().unmatchedBands().getFirst().mayHaveOtherScaling());
   }
 
   @ParameterizedTest
@@ -326,8 +328,10 @@ class ListingsTest implements SourceListener {
     "red nir,  '[2.0, 3.0]',   false",
     "nir red,  '[3.0, 2.0]',   false",
     "nir,      '[3.0]',        false",
-    "B4 B8,    '[2.0, 3.0]',   false",
-    "nir blue, '[null, null]', true",
+    "NIR b4,   '[3.0, 2.0]',   false",
+    "B4 B8,    '[2.0, null]',  true",
+    "nir blue, '[3.0, null]',  true",
+    "red nir qa, '[2.0, 3.0, null]', true",
   })
   void assignsScalesOfCollectionByBandName(String names, String expectedScales, boolean isUnknown) {
     String bands = "'bands': [{'name': '" + names.replace(" ", "'}, {'name': '") + "'}]";
@@ -343,7 +347,10 @@ class ListingsTest implements SourceListener {
     assertEquals(
         expectedScales,
         getAsset().bands().stream().map(SourceEntry.Band::scale).toList().toString());
-    assertEquals(isUnknown, getAsset().collectionFailure() != null);
+    assertEquals(
+        isUnknown,
+        getAsset().unmatchedBands().stream()
+            .anyMatch(unmatched -> unmatched.startIndex() < getAsset().bands().size()));
   }
 
   @Test

@@ -91,11 +91,12 @@ public record FileOpener(
         flags.toJson(),
         layoutFile.toJson(),
         getSavedLayouts().stream().map(Layout::toJson).toList(),
-        "%s %s %s %s"
+        "%s %s %s %s %s"
             .formatted(
                 statements.origin(),
                 statements.time(),
                 statements.bands(),
+                statements.unmatchedBands(),
                 statements.lookupFailure() != null),
         savesLayouts,
         storesFootprints);

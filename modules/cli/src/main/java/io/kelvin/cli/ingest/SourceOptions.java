@@ -46,21 +46,32 @@ public record SourceOptions(
     return new Statements(
         Statements.Origin.STAC,
         time,
-        asset.bands().stream()
-            .map(
-                band ->
-                    new Statements.Band(
-                        band.scale(),
-                        band.offset(),
-                        band.nodataValues(),
-                        band.dataType(),
-                        band.isScaledByCollection(),
-                        band.isFillFromCollection(),
-                        band.units()))
-            .toList(),
+        asset.bands().stream().map(SourceOptions::convertBand).toList(),
         asset.collectionFailure(),
         List.of("--stac=" + asset.itemLocation(), "--asset=" + asset.key()),
         asset.bandNames(),
-        asset.itemBandCount());
+        asset.itemBandCount(),
+        asset.unmatchedBands().stream()
+            .map(
+                bands ->
+                    new Statements.UnmatchedBands(
+                        bands.startIndex(),
+                        bands.endIndex(),
+                        bands.reason(),
+                        convertBand(bands.band()),
+                        bands.mayHaveOtherScaling(),
+                        bands.possibleFillValues()))
+            .toList());
+  }
+
+  private static Statements.Band convertBand(SourceEntry.Band band) {
+    return new Statements.Band(
+        band.scale(),
+        band.offset(),
+        band.nodataValues(),
+        band.dataType(),
+        band.isScaledByCollection(),
+        band.isFillFromCollection(),
+        band.units());
   }
 }

@@ -260,6 +260,14 @@ public final class GeoTiffPlan implements TilePlan {
             statement.ifPresent(target::add);
           }
         }
+        if (!masks.isAlphaBand(index)) {
+          Set<String> fillKeys = options.fillValues().keySet();
+          statedPacking.checkMatch(
+              index,
+              name,
+              scale != null,
+              fillKeys.contains(name) || fillKeys.contains(IngestOptions.ALL_VARIABLES));
+        }
         IngestOptions stated =
             statedPacking.createLayer(
                 index, name, scale != null && !isStatedScaleFirst, warnings::add);

@@ -9,6 +9,7 @@ import io.kelvin.ingest.layout.Layout;
 import io.kelvin.ingest.layout.LayoutRequest;
 import io.kelvin.ingest.layout.Statements;
 import io.kelvin.ingest.source.Failures;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -58,6 +59,41 @@ record StatedPacking(LayoutRequest request, GdalMetadata metadata, PackedType ty
     return createOptions(name, band, null);
   }
 
+  /**
+   * Refuses the band {@code name} if its packing depends on which entry of a list it is.
+   *
+   * @param hasHigherScale whether a flag or a layout scales the band
+   * @param hasHigherFill whether a flag or a layout gives it a fill value
+   */
+  void checkMatch(int index, String name, boolean hasHigherScale, boolean hasHigherFill) {
+    Statements.UnmatchedBands unmatched = findUnmatchedBands(index).orElse(null);
+    if (unmatched == null) {
+      return;
+    }
+    List<String> remedies = new ArrayList<>();
+    if (unmatched.mayHaveOtherScaling() && !hasHigherScale && !metadata.hasOwnScaling(index)) {
+      remedies.add("--scale %1$s=FACTOR[:OFFSET] (%1$s=1 for no scaling)".formatted(name));
+    }
+    List<Double> ownFillValues =
+        metadata.getNodataValues(index, type).stream().map(Number::doubleValue).toList();
+    if (!hasHigherFill && !ownFillValues.containsAll(unmatched.possibleFillValues())) {
+      remedies.add(
+          "--fill %1$s=NUMBER (STAC's other bands have %2$s; %1$s=nan for none)"
+              .formatted(name, unmatched.possibleFillValues()));
+    }
+    if (!remedies.isEmpty()) {
+      throw Failures.createInvalid(
+          "STAC does not show the packing of %s, since %s; give %s, or omit the band with --variables"
+              .formatted(name, unmatched.reason(), String.join(" and ", remedies)));
+    }
+  }
+
+  private Optional<Statements.UnmatchedBands> findUnmatchedBands(int index) {
+    return request.statements().unmatchedBands().stream()
+        .filter(bands -> bands.startIndex() <= index && index < bands.endIndex())
+        .findFirst();
+  }
+
   /** Another scaling alone does not show that the stored values changed. */
   private boolean isFillReplaced(Statements.Band band, int index) {
     return band.isFillChosenByName()
@@ -93,8 +129,10 @@ record StatedPacking(LayoutRequest request, GdalMetadata metadata, PackedType ty
     if (itemBandCount != 0 && itemBandCount != bandCount) {
       throw createBandCountError(itemBandCount);
     }
+    Optional<Statements.Band> unmatchedBand =
+        findUnmatchedBands(index).map(Statements.UnmatchedBands::band);
     if (bands.size() == 1 || (bands.size() > bandCount && bands.stream().distinct().count() == 1)) {
-      return Optional.of(bands.getFirst());
+      return unmatchedBand.or(() -> Optional.of(bands.getFirst()));
     }
     if (bands.size() > bandCount
         && bands.stream()
@@ -105,7 +143,7 @@ record StatedPacking(LayoutRequest request, GdalMetadata metadata, PackedType ty
                         || !band.fillValues().isEmpty())) {
       throw createBandCountError(bands.size());
     }
-    return bands.stream().skip(index).findFirst();
+    return unmatchedBand.or(() -> bands.stream().skip(index).findFirst());
   }
 
   private KelvinException createBandCountError(int statedCount) {

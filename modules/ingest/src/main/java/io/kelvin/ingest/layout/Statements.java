@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
  * What a manifest, a STAC item or a product's name states about one file. It is never saved.
  *
  * @param time an ISO 8601 instant for all readings
- * @param bands the packing of a GeoTIFF, in the order of its bands; a single entry is for them all
+ * @param bands the packing of a GeoTIFF, in the order of its bands; a single entry is for all but
+ *     {@code unmatchedBands}
  * @param lookupFailure why further statements about the scaling cannot be used
  * @param sourceWords the flags that name the file together with its statements, if there are such
  * @param bandNames in the file's order; empty where none is stated
@@ -20,7 +21,8 @@ public record Statements(
     @Nullable String lookupFailure,
     List<String> sourceWords,
     List<String> bandNames,
-    int itemBandCount) {
+    int itemBandCount,
+    List<UnmatchedBands> unmatchedBands) {
   public static final Statements NONE = ofManifest(null);
 
   /** Only a manifest's statements apply to other formats than GeoTIFF. */
@@ -47,13 +49,29 @@ public record Statements(
       boolean isFillChosenByName,
       String units) {}
 
+  /**
+   * The bands from {@code startIndex} to before {@code endIndex}, to which no entry of a list of
+   * bands can be assigned.
+   *
+   * @param band the packing that is stated for all bands
+   * @param mayHaveOtherScaling whether an entry has another scaling than {@code band}
+   * @param possibleFillValues those of the entries that {@code band} lacks
+   */
+  public record UnmatchedBands(
+      int startIndex,
+      int endIndex,
+      String reason,
+      Band band,
+      boolean mayHaveOtherScaling,
+      List<Double> possibleFillValues) {}
+
   public Statements(
       Origin origin,
       @Nullable String time,
       List<Band> bands,
       @Nullable String lookupFailure,
       List<String> sourceWords) {
-    this(origin, time, bands, lookupFailure, sourceWords, List.of(), 0);
+    this(origin, time, bands, lookupFailure, sourceWords, List.of(), 0, List.of());
   }
 
   public static Statements ofManifest(@Nullable String time) {

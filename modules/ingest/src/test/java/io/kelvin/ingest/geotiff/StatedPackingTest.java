@@ -250,7 +250,8 @@ class StatedPackingTest {
             null,
             List.of(),
             List.of(),
-            5);
+            5,
+            List.of());
     assertRefused(() -> readValue(path, statements, Layout.EMPTY), "packing of 5 bands");
   }
 
