@@ -177,6 +177,25 @@ def test_revision_of_one_instrument_is_a_conflict(archive: Archive, original: xr
     archive.assert_conflict({"v2": revised}, '"v1".*same platform and instrument')
 
 
+def create_meander(phase: float, delay_millis: int, step_count: int = 1000) -> xr.Dataset:
+    """All have one box, and no time in common."""
+    drifter = create_drifter(0, step_count=step_count)
+    return drifter.assign_coords(
+        time=drifter.time + np.timedelta64(delay_millis, "ms"),
+        lat=("time", 10 + 0.5 * np.sin(np.arange(step_count) / 30 + phase)),
+    )
+
+
+def test_revision_of_the_least_similar_tile_of_one_instrument_is_a_conflict(archive: Archive) -> None:
+    """K1201: over 32 tiles are more similar to the revision than its original is."""
+    archive.ingest_tiles({"v1": create_meander(0, 0, step_count=700)})
+    archive.ingest_tiles({f"other_{index}": create_meander(0.15 * index, index) for index in range(1, 41)})
+    revised = create_meander(0.002, 500)
+    archive.assert_conflict({"v2": revised}, '"v1".*same platform and instrument')
+    archive.ingest_tiles({"v2": revised}, keep_both=True)
+    assert len(list(archive.client.list_duplicates(archive.dataset))) == 1
+
+
 @pytest.mark.parametrize("first_hour", [60, 98])
 def test_repeated_time_steps_are_a_conflict(archive: Archive, cluster: LocalCluster, first_hour: int) -> None:
     archive.ingest_tiles({"first": create_series(range(100))})

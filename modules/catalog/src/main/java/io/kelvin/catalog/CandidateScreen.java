@@ -1,6 +1,7 @@
 package io.kelvin.catalog;
 
 import io.kelvin.core.Bounds;
+import io.kelvin.core.PositionSample;
 import io.kelvin.protocol.proto.CompareTilesRequest;
 import io.kelvin.protocol.proto.CompareTilesRequest.Screening.Criterion;
 import io.kelvin.protocol.proto.TileComparison;
@@ -23,9 +24,18 @@ final class CandidateScreen {
   /** Exceeds what a node caches. */
   private static final int MAX_BLOB_ID_COUNT = 1 << 15;
 
-  /** {@code variableNames} are empty if the criterion needs no values. */
-  record Test(Criterion criterion, List<String> variableNames) {
+  /** {@code variableNames} are empty if the test needs no values. */
+  record Test(Criterion criterion, List<String> variableNames, boolean passesSimultaneous) {
     static final Test ANY_PARTNER = new Test(Criterion.ANY_PARTNER, List.of());
+
+    Test(Criterion criterion, List<String> variableNames) {
+      this(criterion, variableNames, false);
+    }
+
+    /** Tiles of one instrument can be duplicates without a common reading. */
+    static Test ofSameInstrument(List<String> variableNames) {
+      return new Test(Criterion.ANY_PARTNER, variableNames, true);
+    }
   }
 
   private final TileProfile tile;
@@ -116,19 +126,28 @@ final class CandidateScreen {
         _ ->
             CompareTilesRequest.Screening.newBuilder()
                 .setCriterion(test.criterion())
+                .setPassesSimultaneous(test.passesSimultaneous())
                 .setAffinityKey(computeAffinityKey()));
   }
 
   List<CompareTilesRequest> listRequests() {
     return screenings.entrySet().stream()
-        .map(
-            entry ->
-                CompareTilesRequest.newBuilder()
-                    .setFirst(tile.toComparedTile(false))
-                    .addAllVariableNames(entry.getKey().variableNames())
-                    .setScreening(entry.getValue())
-                    .build())
+        .map(entry -> createRequest(entry.getKey(), entry.getValue()))
         .toList();
+  }
+
+  private CompareTilesRequest createRequest(
+      Test test, CompareTilesRequest.Screening.Builder screening) {
+    CompareTilesRequest.Builder request =
+        CompareTilesRequest.newBuilder()
+            .setFirst(tile.toComparedTile(false))
+            .addAllVariableNames(test.variableNames())
+            .setScreening(screening);
+    PositionSample sample = tile.sample();
+    if (test.passesSimultaneous() && sample != null) {
+      request.getFirstSampleBuilder().setToleranceDegrees(sample.toleranceDegrees());
+    }
+    return request.build();
   }
 
   /** Tiles of one dataset and period have few keys, and those of other periods have others. */

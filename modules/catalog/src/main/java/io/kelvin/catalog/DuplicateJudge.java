@@ -88,11 +88,21 @@ final class DuplicateJudge {
   /** Returns the test that {@code second} passes if it repeats readings of {@code first}. */
   CandidateScreen.Test chooseTest(TileProfile first, TileProfile second) {
     boolean areRuns = areParallelRuns(first, second);
-    return areRuns || first.isOtherForecast(second)
-        ? new CandidateScreen.Test(
-            areRuns ? Criterion.COPIED_RUN : Criterion.COPIED_FORECAST,
-            listCommonMeasurements(first, second))
+    if (areRuns || first.isOtherForecast(second)) {
+      return new CandidateScreen.Test(
+          areRuns ? Criterion.COPIED_RUN : Criterion.COPIED_FORECAST,
+          listCommonMeasurements(first, second));
+    }
+    return mayBeSameInstrument(first, second)
+        ? CandidateScreen.Test.ofSameInstrument(listCommonMeasurements(first, second))
         : CandidateScreen.Test.ANY_PARTNER;
+  }
+
+  private boolean mayBeSameInstrument(TileProfile first, TileProfile second) {
+    return compareIdentities(first, second).equals(Optional.of(DuplicateMatch.SAME_INSTRUMENT))
+        && first.overlaps(second)
+        && levels.compareLevels(first, second).relation() != Relation.DIFFERENT
+        && !areSelectable(first, second);
   }
 
   /**
@@ -104,7 +114,10 @@ final class DuplicateJudge {
       return !first.isOtherForecast(second);
     }
     return !first.mayCoincide(second)
-        || (!needsFootprints(first, second) && !first.mayHaveEqualPositions(second));
+        || !(first.mayHaveEqualPositions(second)
+            || first.hasNearSample(second)
+            || first.mayBeNearUnsampled(second)
+            || compareIdentities(first, second).equals(Optional.of(DuplicateMatch.SAME_GRANULE)));
   }
 
   boolean mayBeSameGranule(TileProfile first, TileProfile second) {

@@ -1,6 +1,7 @@
 package io.kelvin.catalog;
 
 import io.kelvin.catalog.CandidateScreen.Test;
+import io.kelvin.core.CoordinateHashes;
 import io.kelvin.core.GranuleKey;
 import io.kelvin.protocol.proto.CompareTilesRequest.Screening.Criterion;
 import java.util.ArrayList;
@@ -9,6 +10,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /**
@@ -78,7 +80,9 @@ final class ScreenedSearch {
       screen.addBlobId(
           details.positionHash().equals(tile.positionHash())
               ? new Test(Criterion.COPIED_RUN, measurementNames)
-              : Test.ANY_PARTNER,
+              : mayBeSameInstrument(other, details)
+                  ? Test.ofSameInstrument(measurementNames)
+                  : Test.ANY_PARTNER,
           blobId);
       return;
     }
@@ -93,6 +97,27 @@ final class ScreenedSearch {
     return details.positionHash().isEmpty()
         || tile.positionHash().isEmpty()
         || tile.coordinateHashes().containsKey(GranuleKey.REFERENCE_TIME);
+  }
+
+  /** Returns true for every tile that can be {@link DuplicateMatch#SAME_INSTRUMENT}. */
+  private boolean mayBeSameInstrument(Tile other, TileDetails details) {
+    Map<String, Long> hashes = tile.coordinateHashes();
+    if (!hashes.containsKey(GranuleKey.PLATFORM) || !hashes.containsKey(GranuleKey.INSTRUMENT)) {
+      return false;
+    }
+    List<String> names = other.getSummary().getSchema(details).coordinateNames();
+    for (int index = 0; index < names.size(); index++) {
+      String name = names.get(index);
+      Long hash = hashes.get(name);
+      if (hash != null
+          && name.startsWith(CoordinateHashes.ATTRIBUTE_PREFIX)
+          && !hash.equals(details.coordinateHashes().get(index))) {
+        return false;
+      }
+    }
+    return names.contains(GranuleKey.PLATFORM)
+        && names.contains(GranuleKey.INSTRUMENT)
+        && Overlap.isMajor(tile.bounds(), Objects.requireNonNull(other.getBounds()));
   }
 
   private boolean hasEqualIdentifier(Tile other) {

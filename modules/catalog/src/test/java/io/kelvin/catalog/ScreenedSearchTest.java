@@ -29,6 +29,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * K920 and K973: no limit lets a repetition pass. Only the tile "original" has readings of the
@@ -61,6 +62,7 @@ class ScreenedSearchTest {
   private final Set<Criterion> criteria = EnumSet.noneOf(Criterion.class);
   private long originalBlobId;
   private long copyBlobId;
+  private long reprocessedBlobId;
   private int roundCount;
   private int comparisonCount;
 
@@ -123,6 +125,36 @@ class ScreenedSearchTest {
     assertConflict(factory.apply(100).build());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reprocessingOfTheLeastSimilarTileIsAConflict(boolean isPending) {
+    IntFunction<CommitTile> factory =
+        index -> {
+          CommitTile.Builder commit = createCommit(Archive.TRACKS, index);
+          addCoordinate(commit, GranuleKey.PLATFORM, 1);
+          return addCoordinate(commit, GranuleKey.INSTRUMENT, 2).build();
+        };
+    List<CommitTile> commits = IntStream.range(0, 100).mapToObj(factory).toList();
+    CommitTile upload = factory.apply(100);
+    reprocessedBlobId = upload.getBlobId();
+    if (isPending) {
+      List<PendingUpload> predecessors =
+          commits.stream()
+              .map(commit -> new PendingUpload(commit, catalog.state.getVersion(), List.of()))
+              .toList();
+      assertEquals(
+          new CommitPolicy.AwaitedUpload(predecessors.getFirst()),
+          decideCommit(upload, predecessors));
+      return;
+    }
+    commits.forEach(commit -> addTile(commit.toBuilder()));
+    // The second decision finds every tile cached.
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertConflict(upload);
+      assertEquals(1, comparisonCount);
+    }
+  }
+
   @Test
   void tilesOfOtherVariablesNeedNoScreening() {
     for (int index = 0; index < 100; index++) {
@@ -169,7 +201,11 @@ class ScreenedSearchTest {
     TileComparison.Builder result = TileComparison.newBuilder();
     TileComparison.Screening.Builder screening = result.getScreeningBuilder();
     for (long blobId : blobIds) {
-      if (blobId == originalBlobId && request.getFirst().getBlobId() == copyBlobId) {
+      long firstBlobId = request.getFirst().getBlobId();
+      if (blobId == originalBlobId
+          && (firstBlobId == copyBlobId
+              || (firstBlobId == reprocessedBlobId
+                  && request.getScreening().getPassesSimultaneous()))) {
         screening.addPassedBlobIds(blobId);
       } else {
         screening.addExcludedBlobIds(blobId);
@@ -187,7 +223,8 @@ class ScreenedSearchTest {
     result
         .getSecondBuilder()
         .setBlobId(request.getSecond().getBlobId())
-        .setFootprintShare(isOriginal ? 1 : 0);
+        .setFootprintShare(isOriginal ? 1 : 0)
+        .setSimultaneousShare(isOriginal ? 1 : 0);
     if (request.getScope() != CompareTilesRequest.Scope.POSITIONS) {
       result
           .getSharedReadingsBuilder()

@@ -13,14 +13,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What screenings have read of tiles, by blob id, in mapped files: the keys of all their readings,
- * and summaries of their values. Blobs are immutable, so no entry becomes wrong, and a tile without
- * an entry is read. Thread-safe; the methods can wait for the disk.
+ * and summaries of their values and coverage. Blobs are immutable, so no entry becomes wrong, and a
+ * tile without an entry is read. Thread-safe; the methods can wait for the disk.
  */
 final class ScreeningCache {
   private static final long MAX_FILE_BYTES = 4L << 30;
@@ -40,6 +41,10 @@ final class ScreeningCache {
   private static final int MIN_TILE_COUNT_PER_TABLE = 16;
 
   private static final int SUMMARY_FILE_BYTES = 1 << 20;
+
+  /** Each file takes a descriptor, so those of large summaries are larger. */
+  private static final int SUMMARY_COUNT_PER_FILE = 32;
+
   private static final long IDLE_TIMEOUT_MILLIS = 3_600_000;
 
   /** The unit of eviction. It has either a table or summaries. */
@@ -133,14 +138,29 @@ final class ScreeningCache {
     return new Lease();
   }
 
-  synchronized long @Nullable [] findSummary(SummaryKey key) {
+  /**
+   * Passes the summary to {@code visitor} if it is cached: without a copy, and under this cache's
+   * lock. The visitor must not keep the buffer.
+   */
+  synchronized void visitSummary(SummaryKey key, Consumer<LongBuffer> visitor) {
+    LongBuffer words = findSummary(key);
+    if (words != null) {
+      visitor.accept(words);
+    }
+  }
+
+  private @Nullable LongBuffer findSummary(SummaryKey key) {
     Summary summary = summaries.get(key);
     if (summary == null) {
       return null;
     }
     summary.file().lastUseMillis = context.loop().getMillis();
-    long[] words = new long[summary.length()];
-    summary.file().getWords().get(summary.offset(), words);
+    return summary.file().getWords().slice(summary.offset(), summary.length());
+  }
+
+  static long[] copyWords(LongBuffer buffer) {
+    long[] words = new long[buffer.limit()];
+    buffer.get(0, words);
     return words;
   }
 
@@ -149,9 +169,9 @@ final class ScreeningCache {
       SummaryKey key, Supplier<CompletableFuture<long[]>> loader) {
     CompletableFuture<long[]> result = new CompletableFuture<>();
     synchronized (this) {
-      long[] cached = findSummary(key);
+      LongBuffer cached = findSummary(key);
       if (cached != null) {
-        return CompletableFuture.completedFuture(cached);
+        return CompletableFuture.completedFuture(copyWords(cached));
       }
       CompletableFuture<long[]> running = runningSummaries.putIfAbsent(key, result);
       if (running != null) {
@@ -181,7 +201,10 @@ final class ScreeningCache {
     }
     CacheFile file = openSummaryFile;
     if (file == null || file.usedWordCount + words.length > file.getWords().capacity()) {
-      file = createFile(Math.max(SUMMARY_FILE_BYTES, words.length * Long.BYTES));
+      int byteCount = words.length * Long.BYTES;
+      long batchBytes =
+          Math.min((long) SUMMARY_COUNT_PER_FILE * byteCount, maxFileBytes.getAsLong() / 8);
+      file = createFile((int) Math.max(Math.max(SUMMARY_FILE_BYTES, byteCount), batchBytes));
       openSummaryFile = file;
     }
     if (file != null) {

@@ -14,10 +14,10 @@ import java.util.stream.IntStream;
  */
 final class Simultaneity {
   /** Above the 37 s between TAI and UTC. */
-  private static final double CLOCK_TOLERANCE_MILLIS = 40_000;
+  static final double CLOCK_TOLERANCE_MILLIS = 40_000;
 
   /** Below half of an orbit, and above any correction of a pass's time. */
-  private static final double PASS_TOLERANCE_MILLIS = 900_000;
+  static final double PASS_TOLERANCE_MILLIS = 900_000;
 
   /** A granule that states only one instant can last this long. */
   private static final double MAX_GRANULE_MILLIS = 86_400_000;
@@ -37,8 +37,8 @@ final class Simultaneity {
     private long lastProbedKey;
 
     BinGrid(List<Reading> readings, double minBinDegrees, double binMillis) {
-      columnCount = Math.max(1, (long) (360 / minBinDegrees));
-      binDegrees = 360.0 / columnCount;
+      binDegrees = roundBinDegrees(minBinDegrees);
+      columnCount = Math.round(360 / binDegrees);
       this.binMillis = binMillis;
       sortedKeys = new long[NEIGHBOR_COUNT * readings.size()];
       Arrays.setAll(
@@ -109,19 +109,31 @@ final class Simultaneity {
   }
 
   private static boolean areAlwaysSimultaneous(TileOutline tile, TileOutline other) {
-    return Math.min(tile.getDurationMillis(), other.getDurationMillis()) == 0
-        && Math.max(tile.getDurationMillis(), other.getDurationMillis()) <= MAX_GRANULE_MILLIS;
+    return areAlwaysSimultaneous(tile.getDurationMillis(), other.getDurationMillis());
   }
 
-  private static boolean isTrack(List<Reading> sample, TileOutline tile) {
+  static boolean areAlwaysSimultaneous(double durationMillis, double otherDurationMillis) {
+    return Math.min(durationMillis, otherDurationMillis) == 0
+        && Math.max(durationMillis, otherDurationMillis) <= MAX_GRANULE_MILLIS;
+  }
+
+  /** Returns the least width from {@code minBinDegrees}, up to 360, that divides 360. */
+  static double roundBinDegrees(double minBinDegrees) {
+    return 360.0 / Math.max(1, (long) (360 / minBinDegrees));
+  }
+
+  static boolean isTrack(List<Reading> sample, TileOutline tile) {
     return tile.getDurationMillis() >= MIN_TRACK_STEP_MILLIS * (tile.countReadings() - 1)
         && sample.stream().mapToDouble(Reading::timeMillis).distinct().count()
             >= MIN_TRACK_TIMES_PER_READING * sample.size();
   }
 
   private static double estimateStepDegrees(TileOutline track) {
-    return Math.max(
-        TileOutline.TOLERANCE_DEGREES, track.getExtentDegrees() / track.countReadings());
+    return estimateStepDegrees(track.getExtentDegrees(), track.countReadings());
+  }
+
+  static double estimateStepDegrees(double extentDegrees, double readingCount) {
+    return Math.max(TileOutline.TOLERANCE_DEGREES, extentDegrees / readingCount);
   }
 
   /** Receives each reading of the other tile. */

@@ -7,6 +7,7 @@ import io.kelvin.core.ReadingSketch;
 import io.kelvin.protocol.proto.CompareTilesRequest;
 import io.kelvin.protocol.proto.CompareTilesRequest.Screening.Criterion;
 import io.kelvin.protocol.proto.TileComparison;
+import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -68,6 +69,10 @@ final class TileScreening {
 
   long estimateHeapBytes() {
     return ComparisonGroup.BASE_BYTES
+        + (request.getScreening().getPassesSimultaneous()
+            ? (batches.isEmpty() ? 1 : PartnerScreen.WORKER_COUNT)
+                * CoverageSummary.BUILDER_HEAP_BYTES
+            : 0)
         + prefetchBytes
         + first.estimateHeapBytes()
         + maxBatchHeapBytes;
@@ -81,7 +86,51 @@ final class TileScreening {
                 request.getScreening().getCriterion() == Criterion.ANY_PARTNER
                     ? screenByPartners()
                     : screenByValues())
+        .thenCompose(
+            _ ->
+                request.getScreening().getPassesSimultaneous()
+                    ? screenByCoverage()
+                    : CompletableFuture.completedFuture(null))
         .thenApply(_ -> createResult());
+  }
+
+  /** Decides the tiles without a partner again. One that it cannot test loses its verdict. */
+  private CompletableFuture<Void> screenByCoverage() {
+    List<Long> undecidedBlobIds = listUndecidedBlobIds();
+    undecidedBlobIds.forEach(blobId -> isExcludedByBlobId.put(blobId, false));
+    isExcludedByBlobId.values().removeIf(isExcluded -> isExcluded);
+    double toleranceDegrees = request.getFirstSample().getToleranceDegrees();
+    return applySummary(
+            hashNames(3, request.getVariableNamesList()),
+            this::summarizeCoverage,
+            (blobId, firstWords, otherWords) ->
+                isExcludedByBlobId.put(
+                    blobId,
+                    !new CoverageSummary(LongBuffer.wrap(firstWords))
+                        .mayBeSimultaneous(new CoverageSummary(otherWords), toleranceDegrees)))
+        .thenRun(() -> undecidedBlobIds.forEach(isExcludedByBlobId::remove));
+  }
+
+  private CompletableFuture<long[]> summarizeCoverage(
+      StoredTileReader reader, DecodedChunk buffer) {
+    TileOutline outline = reader.getOutline();
+    // In a comparison, either these decide which of this tile's readings are valid, or all are.
+    List<String> partialNames =
+        request.getVariableNamesList().stream()
+            .filter(name -> !outline.isComplete(name) && outline.getRange(name) >= 0)
+            .toList();
+    CoverageSummary.Builder builder = new CoverageSummary.Builder(outline);
+    return ReadingScanner.scanChunks(
+            reader,
+            new Projection(
+                CoordinateFilter.ALL_COORDINATE_COUNT,
+                outline.listVariables(partialNames, outline),
+                /* hashesValues= */ false,
+                getWorkerPrefetchBytes()),
+            outline.findChunks(_ -> true),
+            buffer,
+            chunk -> chunk.visitReadings(builder))
+        .thenApply(_ -> builder.toWords());
   }
 
   private CompletableFuture<Void> screenByPartners() {
@@ -220,7 +269,8 @@ final class TileScreening {
                     CompletableFuture.completedFuture(
                         ValueSummaries.summarizeRanges(reader.getOutline(), names)),
                 (blobId, firstRanges, otherRanges) -> {
-                  if (ValueSummaries.haveDifferentRanges(firstRanges, otherRanges)) {
+                  if (ValueSummaries.haveDifferentRanges(
+                      firstRanges, ScreeningCache.copyWords(otherRanges))) {
                     isExcludedByBlobId.put(blobId, true);
                   }
                 })
@@ -232,7 +282,9 @@ final class TileScreening {
                 (reader, buffer) -> sampleValues(reader, varyingNames, buffer),
                 (blobId, firstSample, otherSample) ->
                     isExcludedByBlobId.put(
-                        blobId, ValueSummaries.haveDifferentValues(firstSample, otherSample))));
+                        blobId,
+                        ValueSummaries.haveDifferentValues(
+                            firstSample, ScreeningCache.copyWords(otherSample)))));
   }
 
   private interface TileStep<T> {
@@ -240,7 +292,7 @@ final class TileScreening {
   }
 
   private interface SummaryTest {
-    void testTile(long blobId, long[] firstSummary, long[] otherSummary);
+    void testTile(long blobId, long[] firstSummary, LongBuffer otherSummary);
   }
 
   /** Tests each tile without a verdict whose summary is cached or can be read. */
@@ -256,19 +308,19 @@ final class TileScreening {
         .thenCompose(
             firstSummary -> {
               for (long blobId : request.getScreening().getBlobIdsList()) {
-                long[] summary =
-                    isExcludedByBlobId.containsKey(blobId)
-                        ? null
-                        : cache.findSummary(new SummaryKey(blobId, kindHash));
-                if (summary != null) {
-                  test.testTile(blobId, firstSummary, summary);
+                if (!isExcludedByBlobId.containsKey(blobId)) {
+                  cache.visitSummary(
+                      new SummaryKey(blobId, kindHash),
+                      summary -> test.testTile(blobId, firstSummary, summary));
                 }
               }
               TileStep<Void> step =
                   (reader, buffer) ->
                       loadSummary(reader, kindHash, summarizer, buffer)
                           .thenAccept(
-                              summary -> test.testTile(getBlobId(reader), firstSummary, summary));
+                              summary ->
+                                  test.testTile(
+                                      getBlobId(reader), firstSummary, LongBuffer.wrap(summary)));
               return AsyncLoop.runInOrder(
                   batches,
                   batch ->

@@ -127,6 +127,109 @@ class TileScreeningTest {
     assertEquals(3, countReadRequests() - requestCount);
   }
 
+  /** K1201: the screening agrees with a comparison of the pair, whatever the tiles' forms. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, AMPLE_CACHE_BYTES})
+  void everySimultaneousTilePasses(long cacheBytes) {
+    TileComparer comparer = createComparer(cacheBytes);
+    int simultaneousCount = 0;
+    int excludedCount = 0;
+    for (int seed = 0; seed < 60; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      List<Reading> readings = createObservations(random, seed == 0 ? 300_000 : 0);
+      Tile first = storeTile(reprocessReadings(readings, random));
+      List<Tile> tiles =
+          Stream.generate(() -> storeTile(reprocessReadings(readings, random))).limit(4).toList();
+      CompareTilesRequest.Builder request = createRequest(Criterion.ANY_PARTNER, first, tiles);
+      request.getScreeningBuilder().setPassesSimultaneous(true);
+      Screening result = screenTiles(comparer, request);
+      excludedCount += result.getExcludedBlobIdsCount();
+      for (Tile tile : tiles) {
+        var comparison =
+            comparer
+                .compareTiles(
+                    request
+                        .clone()
+                        .clearScreening()
+                        .setSecond(tile)
+                        .setNeedsSimultaneousShare(true)
+                        .build())
+                .join();
+        var sides = List.of(comparison.getFirst(), comparison.getSecond());
+        if (sides.stream().anyMatch(side -> side.getFootprintShare() > 0.5)
+            && sides.stream().anyMatch(side -> side.getSimultaneousShare() > 0.5)) {
+          simultaneousCount++;
+          assertTrue(result.getPassedBlobIdsList().contains(tile.getBlobId()), "seed " + seed);
+        }
+      }
+    }
+    assertTrue(
+        simultaneousCount >= 40 && excludedCount >= 40,
+        "simultaneousCount is %d, and excludedCount %d"
+            .formatted(simultaneousCount, excludedCount));
+  }
+
+  @Test
+  void cachedTileNeedsItsCoverageForAVerdictOnSimultaneity() {
+    TileComparer comparer = createComparer(AMPLE_CACHE_BYTES);
+    LatticeTile original = createPoints(0);
+    List<Tile> tiles =
+        IntStream.range(0, 20).mapToObj(seed -> storeTile(createPoints(seed))).toList();
+    original
+        .readings()
+        .replaceAll(it -> new Reading(it.lat() + 0.003, it.lon(), it.timeMillis() + 9, 1, 1));
+    CompareTilesRequest.Builder located =
+        createRequest(Criterion.ANY_PARTNER, storeTile(original), tiles);
+    assertEquals(20, screenTiles(comparer, located).getExcludedBlobIdsCount());
+    located.getScreeningBuilder().setPassesSimultaneous(true);
+    CompareTilesRequest.Builder cached = located.clone();
+    cached.getScreeningBuilder().clearLocatedTiles();
+    tiles.forEach(tile -> cached.getScreeningBuilder().addBlobIds(tile.getBlobId()));
+    assertEquals(Screening.getDefaultInstance(), screenTiles(comparer, cached));
+    Screening result = screenTiles(comparer, located);
+    assertEquals(List.of(tiles.getFirst().getBlobId()), result.getPassedBlobIdsList());
+    assertEquals(result, screenTiles(comparer, cached));
+  }
+
+  /** Returns a track, scattered points or one image. {@code fixedCount} is 0 for any count. */
+  private static List<Reading> createObservations(SplittableRandom random, int fixedCount) {
+    int count = fixedCount > 0 ? fixedCount : List.of(40, 400, 6000).get(random.nextInt(3));
+    boolean isScattered = fixedCount > 0 || random.nextBoolean();
+    long stepMillis = fixedCount > 0 ? 900 : List.of(0, 100, 2000, 600_000).get(random.nextInt(4));
+    double extentDegrees = List.of(0.01, 5.0, 170.0).get(random.nextInt(3));
+    double west = List.of(-179.0, 0.0, 178.0).get(random.nextInt(3));
+    List<Reading> readings = new ArrayList<>();
+    for (int index = 0; index < count; index++) {
+      double x = isScattered ? random.nextDouble() : (double) index / count;
+      double y = isScattered ? random.nextDouble(-0.5, 0.5) : Math.sin(20 * x) / 2;
+      readings.add(
+          new Reading(
+              y * extentDegrees, west + 2 * x * extentDegrees, index * stepMillis, index, 1));
+    }
+    return readings;
+  }
+
+  /** Moves all readings, and can crop them or make most of them missing and distant. */
+  private static LatticeTile reprocessReadings(List<Reading> readings, SplittableRandom random) {
+    double shiftDegrees = Math.pow(10, random.nextDouble(-3.5, 0.5));
+    long shiftMillis = (long) Math.pow(10, random.nextDouble(0, 6.5));
+    int count = random.nextInt(4) == 0 ? readings.size() / 5 : readings.size();
+    int validCount = random.nextInt(4) == 0 ? count / 8 : count;
+    List<Reading> moved = new ArrayList<>();
+    for (int index = 0; index < count; index++) {
+      Reading reading = readings.get(index);
+      boolean isValid = index < validCount;
+      moved.add(
+          new Reading(
+              isValid ? reading.lat() + shiftDegrees : -reading.lat(),
+              (reading.lon() - shiftDegrees + 540) % 360 - 180,
+              reading.timeMillis() + shiftMillis,
+              isValid ? reading.sst() : Double.NaN,
+              1));
+    }
+    return new LatticeTile(Shape.ofPoints(count), moved);
+  }
+
   @Test
   void concurrentScreeningsOfTheSameTilesAllFindTheirPartner() {
     TileComparer comparer = createComparer(AMPLE_CACHE_BYTES);
