@@ -98,6 +98,16 @@ final class DuplicateJudge {
         : CandidateScreen.Test.ANY_PARTNER;
   }
 
+  /**
+   * Returns whether a comparison reads both tiles entirely, where a screening would read neither.
+   */
+  boolean isCheaperToScreen(TileProfile first, TileProfile second) {
+    return areParallelRuns(first, second)
+        || (screen.isEnabled()
+            && mayBeSameInstrument(first, second)
+            && isScreenable(first, second));
+  }
+
   private boolean mayBeSameInstrument(TileProfile first, TileProfile second) {
     return compareIdentities(first, second).equals(Optional.of(DuplicateMatch.SAME_INSTRUMENT))
         && first.overlaps(second)

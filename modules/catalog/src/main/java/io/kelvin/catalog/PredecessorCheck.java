@@ -26,7 +26,7 @@ final class PredecessorCheck {
       TileProfile upload,
       PendingUpload pending) {
     CandidateScreen screen = judge.getScreen();
-    int parallelRunCount = 0;
+    int costlyPairCount = 0;
     Set<Long> excludedBlobIds =
         findExcludedBlobIds(new CandidateSearch(tiles, dataset, judge), upload, pending);
     for (PendingUpload predecessor : pending.getPredecessors().reversed()) {
@@ -39,8 +39,8 @@ final class PredecessorCheck {
       }
       boolean exceedsLimit =
           excludedBlobIds.contains(profile.getBlobId())
-              || (judge.areParallelRuns(upload, profile)
-                  && ++parallelRunCount > screen.getMaxUnscreenedRunCount());
+              || (judge.isCheaperToScreen(upload, profile)
+                  && ++costlyPairCount > screen.getMaxUnscreenedRunCount());
       boolean isScreened =
           exceedsLimit
               ? !judge.mayBeSameGranule(upload, profile)

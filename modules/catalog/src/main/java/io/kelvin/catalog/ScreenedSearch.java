@@ -50,7 +50,7 @@ final class ScreenedSearch {
     }
     boolean isScreening =
         screen.isActive()
-            || selected.stream().filter(other -> judge.areParallelRuns(tile, other)).count()
+            || selected.stream().filter(other -> judge.isCheaperToScreen(tile, other)).count()
                 > screen.getMaxUnscreenedRunCount();
     for (TileProfile other : selected) {
       if (!isScreening || !judge.isScreenable(tile, other) || screenProfile(other)) {

@@ -169,7 +169,7 @@ final class CoverageSummary {
         }
       }
       for (int index = 0; index < keyCount; index += 2) {
-        words.put(keys[index] | (long) keys[Math.min(index + 1, keyCount - 1)] << Integer.SIZE);
+        words.put(keys[index] | ((long) keys[Math.min(index + 1, keyCount - 1)] << Integer.SIZE));
       }
       return words.array();
     }
@@ -360,7 +360,7 @@ final class CoverageSummary {
   }
 
   private static int createKey(int step, int row, int column) {
-    return step << STEP_SHIFT | row << AXIS_BIT_COUNT | column;
+    return (step << STEP_SHIFT) | (row << AXIS_BIT_COUNT) | column;
   }
 
   private static int getStep(int key) {
