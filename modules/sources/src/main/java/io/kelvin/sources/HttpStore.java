@@ -12,9 +12,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.locks.Lock;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.UnaryOperator;
@@ -23,6 +23,8 @@ import org.apache.hc.client5.http.auth.UsernamePasswordCredentials;
 import org.apache.hc.client5.http.classic.methods.HttpUriRequestBase;
 import org.apache.hc.client5.http.config.ConnectionConfig;
 import org.apache.hc.client5.http.config.RequestConfig;
+import org.apache.hc.client5.http.cookie.BasicCookieStore;
+import org.apache.hc.client5.http.cookie.CookieStore;
 import org.apache.hc.client5.http.cookie.StandardCookieSpec;
 import org.apache.hc.client5.http.impl.auth.BasicScheme;
 import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
@@ -42,6 +44,7 @@ import org.jspecify.annotations.Nullable;
 final class HttpStore implements AutoCloseable {
   private static final int MAX_REDIRECT_COUNT = 10;
   private static final int MAX_CONNECTION_COUNT = 32;
+  private static final long STARTED_REQUEST = 1L << Integer.SIZE;
 
   /**
    * What a STAC link adds to its request.
@@ -52,6 +55,8 @@ final class HttpStore implements AutoCloseable {
   record LinkOptions(@Nullable String postBody, Map<String, String> headers) {
     static final LinkOptions NONE = new LinkOptions(null, Map.of());
   }
+
+  private record Redirect(URI source, URI target, boolean setsCookie) {}
 
   /** A response, and the URL that it came from after any redirects. */
   private record Reply(HttpUriRequestBase request, ClassicHttpResponse response, URI uri) {
@@ -200,31 +205,62 @@ final class HttpStore implements AutoCloseable {
     }
 
     /**
-     * A login by redirects may keep its state in a cookie, which a concurrent login overwrites. So
-     * one that is refused is repeated while no other request is under way.
+     * A login by redirects may keep its state or its return address in a cookie or a session, which
+     * a concurrent login overwrites. It is then refused, or ends at the other's file. So such a
+     * request is repeated while no other is under way.
      */
     private Reply sendRequest(String method) throws IOException {
-      var hasLogin = new AtomicBoolean();
-      Reply reply = followRedirects(method, loginLock.readLock(), hasLogin);
-      if (!hasLogin.get() || !List.of(400, 401, 403).contains(reply.response().getCode())) {
+      List<Redirect> redirects = new ArrayList<>();
+      Reply reply;
+      boolean wasAlone;
+      loginLock.readLock().lock();
+      long countsAtStart = requestCounts.addAndGet(STARTED_REQUEST + 1);
+      try {
+        reply = followRedirects(method, redirects);
+      } finally {
+        wasAlone = requestCounts.getAndDecrement() == countsAtStart && (int) countsAtStart == 1;
+        loginLock.readLock().unlock();
+      }
+      boolean setsCookie = redirects.stream().anyMatch(Redirect::setsCookie);
+      boolean isRefused = setsCookie && List.of(400, 401, 403).contains(reply.response().getCode());
+      boolean mayBeOtherFile =
+          !wasAlone
+              && !leadsToOwnFile(redirects)
+              && (setsCookie || !cookieStore.getCookies().isEmpty());
+      if (!isRefused && !mayBeOtherFile) {
         return reply;
       }
       reply.close();
-      return followRedirects(method, loginLock.writeLock(), hasLogin);
-    }
-
-    private Reply followRedirects(String method, Lock lock, AtomicBoolean hasLogin)
-        throws IOException {
-      lock.lock();
+      loginLock.writeLock().lock();
       try {
-        return followRedirects(method, hasLogin);
+        return followRedirects(method, new ArrayList<>());
       } finally {
-        lock.unlock();
+        loginLock.writeLock().unlock();
       }
     }
 
-    /** Sets {@code hasLogin} if a redirect sets a cookie. */
-    private Reply followRedirects(String method, AtomicBoolean hasLogin) throws IOException {
+    /**
+     * Returns whether this file's own URL gave the reply, or named its address directly. A cookie
+     * or a session may select the file at an address that is not signed.
+     */
+    private boolean leadsToOwnFile(List<Redirect> redirects) {
+      if (redirects.isEmpty() || isOwnUri(redirects.getLast().target())) {
+        return true;
+      }
+      Redirect last = redirects.getLast();
+      boolean hasOwnName = getLastSegment(last.target().getPath()).equals(getName());
+      return isOwnUri(last.source())
+          && (Urls.isSigned(last.target()) || (hasOwnName && !last.setsCookie()));
+    }
+
+    private boolean isOwnUri(URI other) {
+      return uri.getHost().equalsIgnoreCase(other.getHost())
+          && Objects.equals(uri.getPath(), other.getPath())
+          && Objects.equals(uri.getQuery(), other.getQuery());
+    }
+
+    /** Adds each redirect to {@code redirects}. */
+    private Reply followRedirects(String method, List<Redirect> redirects) throws IOException {
       URI target = uri;
       List<URI> addresses = new ArrayList<>(List.of(uri));
       for (int redirectCount = 0; redirectCount <= MAX_REDIRECT_COUNT; redirectCount++) {
@@ -240,13 +276,13 @@ final class HttpStore implements AutoCloseable {
           return reply;
         }
         reply.close();
-        reply.findHeader("Set-Cookie").ifPresent(_ -> hasLogin.set(true));
         URI source = target;
         target = resolveReference(source, next.get());
         if (target.getHost() == null
             || !List.of("https", source.getScheme()).contains(target.getScheme())) {
           throw createRedirectError("to " + Urls.removeCredentials(target.toString()));
         }
+        redirects.add(new Redirect(source, target, reply.findHeader("Set-Cookie").isPresent()));
         method = status == 303 && options.postBody != null ? "GET" : method;
       }
       throw createRedirectError("more than " + MAX_REDIRECT_COUNT + " times");
@@ -302,6 +338,10 @@ final class HttpStore implements AutoCloseable {
   private final Map<String, UsernamePasswordCredentials> netrcCredentials;
   private final CloseableHttpClient client;
   private final ReadWriteLock loginLock = new ReentrantReadWriteLock(true);
+  private final CookieStore cookieStore = new BasicCookieStore();
+
+  /** The requests that have started, in the upper half, and those under way, in the lower. */
+  private final AtomicLong requestCounts = new AtomicLong();
 
   HttpStore(Path netrcPath) {
     netrcCredentials = Netrc.readCredentials(netrcPath);
@@ -323,6 +363,7 @@ final class HttpStore implements AutoCloseable {
                     .setProtocolUpgradeEnabled(false)
                     .setCookieSpec(StandardCookieSpec.RELAXED)
                     .build())
+            .setDefaultCookieStore(cookieStore)
             .setProxySelector(ProxySelector.getDefault())
             .setUserAgent("kelvin")
             .disableAutomaticRetries()

@@ -26,7 +26,9 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.Phaser;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -142,6 +144,44 @@ class LoginsTest {
       Future<String> first = threads.submit(() -> readText(server.getUrl() + "/a.nc"));
       Future<String> second = threads.submit(() -> readText(server.getUrl() + "/a.nc"));
       assertEquals(List.of("content", "content"), List.of(first.get(), second.get()));
+    }
+  }
+
+  /** K1206. The server keeps the return address in a session, which both logins have written. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void concurrentLoginsEndAtTheirOwnFiles(boolean setsCookie)
+      throws IOException, InterruptedException, ExecutionException {
+    server.setRoute("/start", _ -> createRedirect("/home", "session=1"));
+    server.setText("/home", "home");
+    readText(server.getUrl() + "/start");
+    var bothStarted = new Phaser(2);
+    var returnPath = new AtomicReference<String>();
+    var isLoggedIn = new AtomicBoolean();
+    for (String path : List.of("/a/b4.tif", "/b/b4.tif")) {
+      server.setRoute(
+          path,
+          _ -> {
+            if (isLoggedIn.get()) {
+              return Reply.ofText(path);
+            }
+            returnPath.set(path);
+            return setsCookie
+                ? createRedirect("/login", "session=2")
+                : Reply.ofStatus(302, Map.of("Location", "/login"));
+          });
+    }
+    server.setRoute(
+        "/login",
+        _ -> {
+          bothStarted.arriveAndAwaitAdvance();
+          isLoggedIn.set(true);
+          return Reply.ofStatus(302, Map.of("Location", String.valueOf(returnPath.get())));
+        });
+    try (ExecutorService threads = Executors.newCachedThreadPool()) {
+      Future<String> first = threads.submit(() -> readText(server.getUrl() + "/a/b4.tif"));
+      Future<String> second = threads.submit(() -> readText(server.getUrl() + "/b/b4.tif"));
+      assertEquals(List.of("/a/b4.tif", "/b/b4.tif"), List.of(first.get(), second.get()));
     }
   }
 
