@@ -52,9 +52,16 @@ record StacAssets(SourceStores stores, @Nullable String assetKey, Predicate<Stri
             .orElse(null);
     Map<String, Object> definition = Map.of();
     String collectionFailure = null;
+    boolean isContainer =
+        Stream.of(Json.getString(asset, "type", ""), file.getName())
+            .anyMatch(CONTAINER.asPredicate());
     try {
       definition = findObject(definitionFinder.get(), key);
     } catch (KelvinException failure) {
+      // The next attempt would read the raster differently.
+      if (failure.getCode() == ErrorCode.DATA_UNAVAILABLE && !isContainer) {
+        throw failure;
+      }
       collectionFailure = failure.getMessage();
     }
     StacBands bands = new StacBands(asset, properties, definition, assets.values());
@@ -67,8 +74,7 @@ record StacAssets(SourceStores stores, @Nullable String assetKey, Predicate<Stri
       unmatchedBands = bands.listUnmatchedBands();
     } catch (KelvinException failure) {
       // Invalid fields do not fail a NetCDF or HDF5 file, to which they would not apply.
-      if (Stream.of(Json.getString(asset, "type", ""), file.getName())
-          .noneMatch(CONTAINER.asPredicate())) {
+      if (!isContainer) {
         throw failure;
       }
     }

@@ -262,15 +262,14 @@ public final class GeoTiffPlan implements TilePlan {
         }
         if (!masks.isAlphaBand(index)) {
           Set<String> fillKeys = options.fillValues().keySet();
-          statedPacking.checkMatch(
-              index,
-              name,
-              scale != null,
-              fillKeys.contains(name) || fillKeys.contains(IngestOptions.ALL_VARIABLES));
+          boolean hasFill =
+              fillKeys.contains(name) || fillKeys.contains(IngestOptions.ALL_VARIABLES);
+          statedPacking.checkLookup(
+              index, scale != null && !isStatedScaleFirst, hasFill, warnings::add);
+          statedPacking.checkMatch(index, name, scale != null, hasFill);
         }
         IngestOptions stated =
-            statedPacking.createLayer(
-                index, name, scale != null && !isStatedScaleFirst, warnings::add);
+            statedPacking.createLayer(index, name, scale != null && !isStatedScaleFirst);
         IngestOptions merged =
             isStatedScaleFirst
                 ? stated.withDefaults(options, VariableKeys.LITERAL)

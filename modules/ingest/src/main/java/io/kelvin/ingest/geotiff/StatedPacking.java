@@ -33,13 +33,9 @@ record StatedPacking(LayoutRequest request, GdalMetadata metadata, PackedType ty
    *
    * @param hasHigherScale whether a flag or a layout scales the band
    */
-  IngestOptions createLayer(
-      int index, String name, boolean hasHigherScale, Consumer<String> warnings) {
+  IngestOptions createLayer(int index, String name, boolean hasHigherScale) {
     Statements.Band band = findBand(index).orElse(null);
     Scale stated = band == null ? null : findScale(band, index);
-    if (stated == null && !hasHigherScale && !metadata.hasOwnScaling(index)) {
-      checkLookup(warnings);
-    }
     if (band == null) {
       return IngestOptions.DEFAULTS;
     }
@@ -202,18 +198,42 @@ record StatedPacking(LayoutRequest request, GdalMetadata metadata, PackedType ty
         false);
   }
 
-  /** Floating-point values are taken as unpacked unless a statement for their type scales them. */
-  private void checkLookup(Consumer<String> warnings) {
+  /**
+   * Refuses a band whose scaling or fill value a collection that cannot be read may state.
+   * Floating-point values are taken as unpacked unless a statement for their type scales them.
+   */
+  void checkLookup(
+      int index, boolean hasHigherScale, boolean hasHigherFill, Consumer<String> warnings) {
     String failure = request.statements().lookupFailure();
     if (failure == null) {
       return;
     }
-    String problem =
-        "its STAC collection may state its scaling, but cannot be used (%s)".formatted(failure);
-    if (!type.isFloatingPoint()) {
-      throw Failures.createInvalid(problem + "; give --scale, such as --scale 1");
+    Statements.Band band = findBand(index).orElse(null);
+    boolean isScalingStated = band != null && findScale(band, index) != null;
+    // The collection supplies a factor or an offset that the item omits.
+    boolean isScalingKnown =
+        hasHigherScale
+            || (band != null && band.scale() != null && band.offset() != null)
+            || (!isScalingStated && metadata.hasOwnScaling(index));
+    boolean isFillKnown = hasHigherFill || (band != null && !band.fillValues().isEmpty());
+    List<String> remedies = new ArrayList<>();
+    if (!isScalingKnown && (isScalingStated || !type.isFloatingPoint())) {
+      remedies.add("--scale FACTOR[:OFFSET] (--scale 1 for no scaling)");
     }
-    warnings.accept(problem + "; its floating-point values are read unscaled");
+    if (!isFillKnown && !metadata.hasNodata(index)) {
+      remedies.add("--fill NUMBER (--fill nan for none)");
+    }
+    String problem =
+        "its STAC collection may state its scaling or nodata value, but cannot be used (%s)"
+            .formatted(failure);
+    if (!remedies.isEmpty()) {
+      throw Failures.createInvalid(problem + "; give " + String.join(" and ", remedies));
+    }
+    if (!isScalingKnown) {
+      warnings.accept(problem + "; its floating-point values are read unscaled");
+    } else if (!isFillKnown) {
+      warnings.accept(problem + "; only the file's nodata value applies");
+    }
   }
 
   private KelvinException createRefusal(String name, Scale stated, Scale own, String evidence) {

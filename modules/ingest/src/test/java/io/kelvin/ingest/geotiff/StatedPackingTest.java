@@ -202,7 +202,26 @@ class StatedPackingTest {
         new Statements(Statements.Origin.STAC, TIME, List.of(), "HTTP status 403", List.of());
     Path path = createImage("plain", "");
     assertRefused(() -> readValue(path, statements, Layout.EMPTY), "HTTP status 403");
-    assertEquals(7, readValue(path, statements, createLayout("--scale", "1")));
+    assertEquals(7, readValue(path, statements, createLayout("--scale", "1", "--fill", "nan")));
+  }
+
+  /** K1210. */
+  @ParameterizedTest
+  @CsvSource({
+    "<Scale>3</Scale>, , , --fill",
+    "'', 2, 0, --fill",
+    "<NoDataValue>0</NoDataValue>, 2, , --scale"
+  })
+  void refusesBandWhoseUnreadableCollectionMayStateTheRest(
+      String xml, @Nullable Double scale, @Nullable Double offset, String expectedFlag)
+      throws IOException {
+    List<Band> bands = createScaling(scale, offset).bands();
+    var statements =
+        new Statements(Statements.Origin.STAC, TIME, bands, "HTTP status 404", List.of());
+    Path path = createImage("plain", xml);
+    assertRefused(
+        () -> readValue(path, statements, createLayout("--variables", "band_1")),
+        "HTTP status 404); give " + expectedFlag);
   }
 
   @Test
@@ -210,8 +229,9 @@ class StatedPackingTest {
     var statements =
         new Statements(Statements.Origin.STAC, TIME, List.of(), "HTTP status 403", List.of());
     Path path = createImage("fractional", "");
-    assertEquals(7.5, readValue(path, statements, Layout.EMPTY));
-    assertWarning(path, createRequest(statements, Layout.EMPTY), "HTTP status 403");
+    Layout flags = createLayout("--fill", "nan");
+    assertEquals(7.5, readValue(path, statements, flags));
+    assertWarning(path, createRequest(statements, flags), "HTTP status 403");
   }
 
   private static void assertWarning(Path path, LayoutRequest request, String expectedText) {
