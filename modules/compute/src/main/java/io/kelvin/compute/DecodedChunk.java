@@ -16,8 +16,17 @@ final class DecodedChunk {
    * A variable whose values make readings valid.
    *
    * @param min with {@code max}, the range that defines {@link #hasInteriorValue}
+   * @param isRaw whether a visitor gets the bits of this variable's value instead of a hash
    */
-  record Variable(int column, float min, float max) {}
+  record Variable(int column, float min, float max, boolean isRaw) {
+    Variable(int column, float min, float max) {
+      this(column, min, max, false);
+    }
+
+    static Variable ofRawValues(int column) {
+      return new Variable(column, 0, 0, true);
+    }
+  }
 
   private final ColumnDecoder decoder = new ColumnDecoder();
   private final double[] page = new double[ColumnDecoder.OUTPUT_LENGTH];
@@ -86,7 +95,9 @@ final class DecodedChunk {
       for (int i = 0; i < length; i++) {
         if (!Double.isNaN(page[i])) {
           isValid[start + i] = true;
-          if (hashesValues) {
+          if (hashesValues && variable.isRaw()) {
+            valueHashes[start + i] = Double.doubleToRawLongBits(page[i]);
+          } else if (hashesValues) {
             // A copy may store the values as float32.
             addValue(start + i, (float) page[i] + 0f, variable, variableIndex);
           }

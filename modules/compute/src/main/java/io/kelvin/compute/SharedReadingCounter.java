@@ -6,6 +6,7 @@ import io.kelvin.core.Bounds;
 import io.kelvin.core.VariableStats;
 import io.kelvin.protocol.proto.CompareTilesRequest;
 import io.kelvin.protocol.proto.TileComparison;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -44,6 +45,7 @@ final class SharedReadingCounter {
   private long equalCount;
   private long interiorEqualCount;
   private double chanceEqualCount;
+  private boolean hasSeveralRepackedValues;
 
   /** The first reading of the first tile within the bounds of the second. */
   private @Nullable Reading anchor;
@@ -109,6 +111,7 @@ final class SharedReadingCounter {
     int maxReadingCount = request.getAllowsEstimate() ? Integer.MAX_VALUE : MAX_BLOCK_READING_COUNT;
     return AsyncLoop.runInOrder(first.splitChunks(chunks, maxReadingCount), this::joinBlock)
         .thenCompose(_ -> findAnchorInSecond())
+        .thenCompose(_ -> compareRepackedValues(chunks))
         .thenApply(_ -> createResult());
   }
 
@@ -163,6 +166,55 @@ final class SharedReadingCounter {
     }
   }
 
+  /** Counts all partners as equal if a sample of each variable differs only by its packings. */
+  private CompletableFuture<Void> compareRepackedValues(BitSet chunks) {
+    List<String> names = variableNames.stream().limit(MAX_ESTIMATE_VARIABLE_COUNT).toList();
+    if (equalCount >= partnerCount
+        || names.stream()
+            .allMatch(name -> RepackedValues.computeTolerance(name, first, second) == 0)) {
+      return CompletableFuture.completedFuture(null);
+    }
+    BitSet secondChunks = second.findIntersectingChunks(first, chunks);
+    List<RepackedValues> results = new ArrayList<>();
+    return AsyncLoop.runInOrder(
+            names,
+            name -> {
+              if (results.stream().anyMatch(RepackedValues::hasDifferentValue)) {
+                return CompletableFuture.completedFuture(null);
+              }
+              RepackedValues values = new RepackedValues(name, first, second, toleranceDegrees);
+              results.add(values);
+              return scanValues(firstReader, chunks, second, name, values::addReading)
+                  .thenRun(values::seal)
+                  .thenCompose(
+                      _ ->
+                          scanValues(
+                              secondReader, secondChunks, first, name, values::probeReading));
+            })
+        .thenRun(
+            () -> {
+              if (results.stream().anyMatch(RepackedValues::hasPartner)
+                  && results.stream().noneMatch(RepackedValues::hasDifferentValue)) {
+                equalCount = partnerCount;
+                interiorEqualCount =
+                    results.stream().anyMatch(RepackedValues::hasInteriorValue) ? partnerCount : 0;
+                hasSeveralRepackedValues =
+                    results.stream().anyMatch(RepackedValues::hasSeveralValues);
+              }
+            });
+  }
+
+  private CompletableFuture<Void> scanValues(
+      StoredTileReader reader,
+      BitSet chunks,
+      TileOutline other,
+      String name,
+      DecodedChunk.Visitor visitor) {
+    int column = reader.getOutline().index().getColumnIndex(name);
+    return scanIntersection(
+        reader, chunks, other, List.of(DecodedChunk.Variable.ofRawValues(column)), visitor);
+  }
+
   /** The second tile can repeat the anchor in a chunk that intersects no chunk of the first. */
   private CompletableFuture<Void> findAnchorInSecond() {
     Reading position = anchor;
@@ -186,6 +238,16 @@ final class SharedReadingCounter {
   /** Visits the readings of {@code chunks} that are within the bounds of {@code other}. */
   private CompletableFuture<Void> scanIntersection(
       StoredTileReader reader, BitSet chunks, TileOutline other, DecodedChunk.Visitor visitor) {
+    return scanIntersection(
+        reader, chunks, other, reader.getOutline().listVariables(variableNames, other), visitor);
+  }
+
+  private CompletableFuture<Void> scanIntersection(
+      StoredTileReader reader,
+      BitSet chunks,
+      TileOutline other,
+      List<DecodedChunk.Variable> variables,
+      DecodedChunk.Visitor visitor) {
     Bounds bounds = other.bounds();
     DecodedChunk.Visitor boundedVisitor =
         (lat, lon, timeMillis, isValid, valueHash) -> {
@@ -199,7 +261,7 @@ final class SharedReadingCounter {
         reader,
         new Projection(
             CoordinateFilter.ALL_COORDINATE_COUNT,
-            reader.getOutline().listVariables(variableNames, other),
+            variables,
             /* hashesValues= */ true,
             prefetchBytes),
         chunks,
@@ -235,7 +297,7 @@ final class SharedReadingCounter {
         .setHasVaryingVariable(
             variableNames.stream()
                 .anyMatch(name -> first.getRange(name) > 0 || second.getRange(name) > 0))
-        .setHasEqualValues(areEqual && equalValueHashes.size() > 1)
+        .setHasEqualValues(areEqual && (equalValueHashes.size() > 1 || hasSeveralRepackedValues))
         .setHasSeveralSteps(hasRepeatedAnchorInFirst && hasRepeatedAnchorInSecond);
     return result.build();
   }
