@@ -23,6 +23,12 @@ record Outliers(double[] values, BitSet indices, boolean isLongitude) {
 
   private static final double MAX_ORDERED_STEP_DEGREES = 10;
 
+  /** Ordered positions take at least this many steps to cross their region. */
+  private static final int MIN_STEP_COUNT_PER_SPAN = 10;
+
+  /** The positions of a mooring are unordered within this distance. */
+  private static final double MAX_JITTER_DEGREES = 0.05;
+
   static Outliers find(double[] values, IntPredicate isOutlier, boolean isLongitude) {
     BitSet indices = new BitSet();
     IntStream.range(0, values.length)
@@ -43,17 +49,40 @@ record Outliers(double[] values, BitSet indices, boolean isLongitude) {
     return indices.stream().anyMatch(index -> values[index] != values[indices.nextSetBit(0)]);
   }
 
-  /** Returns whether most steps between positions are too large for a track or a grid. */
+  /**
+   * Returns whether most steps between positions are too large for a track or a grid, on the globe
+   * or within the region of the other values.
+   */
   boolean isScattered() {
     double[] valid = streamValid().toArray();
+    double maxStep =
+        valid.length <= 2 * MIN_STEP_COUNT_PER_SPAN
+            ? MAX_ORDERED_STEP_DEGREES
+            : Math.clamp(
+                computeInnerSpan() / MIN_STEP_COUNT_PER_SPAN,
+                MAX_JITTER_DEGREES,
+                MAX_ORDERED_STEP_DEGREES);
     long largeStepCount =
         IntStream.range(1, valid.length)
             .filter(
                 index ->
-                    Math.abs(Math.IEEEremainder(valid[index] - valid[index - 1], 360))
-                        > MAX_ORDERED_STEP_DEGREES)
+                    Math.abs(Math.IEEEremainder(valid[index] - valid[index - 1], 360)) > maxStep)
             .count();
     return 2 * largeStepCount > valid.length;
+  }
+
+  /** Returns the extent of the values that are no outliers, modulo 360. */
+  private double computeInnerSpan() {
+    double origin = streamInner().findFirst().orElse(Double.NaN);
+    DoubleSummaryStatistics offsets =
+        streamInner().map(value -> Math.IEEEremainder(value - origin, 360)).summaryStatistics();
+    return offsets.getCount() == 0 ? 360 : offsets.getMax() - offsets.getMin();
+  }
+
+  private DoubleStream streamInner() {
+    return IntStream.range(0, values.length)
+        .filter(index -> !indices.get(index) && !Double.isNaN(values[index]))
+        .mapToDouble(index -> values[index]);
   }
 
   /**

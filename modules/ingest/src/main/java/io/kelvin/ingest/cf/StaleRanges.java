@@ -15,6 +15,7 @@ import java.util.DoubleSummaryStatistics;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.DoubleConsumer;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.DoubleStream;
@@ -28,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 final class StaleRanges {
   /** More distinct values are no list of codes. */
   private static final int MAX_CODE_COUNT = 16;
+
+  /** NCO spreads the values over 65,532 steps, and other tools over nearly as many. */
+  private static final int MIN_FILLED_INT16_SPAN = 65_520;
 
   /** Nines, VIIRS's -999.3, -888, and the limits of 16 bits, which floating-point data inherit. */
   private static final Pattern COMMON_CODE =
@@ -122,7 +126,7 @@ final class StaleRanges {
   }
 
   /**
-   * Throws if the range of {@code column} contradicts the type or all values of {@code variable}.
+   * Throws if the range of {@code column} contradicts the type or the values of {@code variable}.
    */
   static void checkMeasurement(SourceVariable variable, PackedColumn column) {
     if (!hasRange(column)) {
@@ -132,8 +136,11 @@ final class StaleRanges {
         variable.type().isFloatingPoint() && column.packing().scale() == 1
             ? new RangeAttributes(variable.attributes()).findIntegerType().orElse(null)
             : null;
-    if ((integerType == null && column.hasValue(value -> Math.abs(value) > 0))
-        || !column.hasValueOutsideRange()) {
+    if (!column.hasValueOutsideRange()) {
+      return;
+    }
+    if (integerType == null && column.hasValue(value -> Math.abs(value) > 0)) {
+      checkRemovedValues(variable, column);
       return;
     }
     double[] kept = column.decodeValues();
@@ -177,6 +184,52 @@ final class StaleRanges {
     }
   }
 
+  /**
+   * Throws if the range removes many distinct values, and these are most of all values, or the
+   * values fill 16 bits, as automatic packing makes them. It allocates no array of the values.
+   */
+  private static void checkRemovedValues(SourceVariable variable, PackedColumn column) {
+    DoubleSummaryStatistics kept = new DoubleSummaryStatistics();
+    visitValues(column, kept);
+    DoubleSummaryStatistics removed = new DoubleSummaryStatistics();
+    Set<Double> distinctValues = new HashSet<>();
+    visitValues(
+        removeRange(column),
+        value -> {
+          if (value < kept.getMin() || value > kept.getMax()) {
+            removed.accept(value);
+            if (distinctValues.size() <= MAX_CODE_COUNT) {
+              distinctValues.add(value);
+            }
+          }
+        });
+    double span =
+        Math.max(kept.getMax(), removed.getMax()) - Math.min(kept.getMin(), removed.getMin());
+    double scale = Math.abs(column.packing().scale());
+    boolean fillsType =
+        column.type() == PackedType.INT16 && scale != 1 && span >= MIN_FILLED_INT16_SPAN * scale;
+    if (distinctValues.size() > MAX_CODE_COUNT
+        && (fillsType || removed.getCount() > kept.getCount())) {
+      throw createRefusal(
+          variable,
+          column,
+          removed,
+          kept.getCount() + removed.getCount(),
+          "can be left from before the values were converted or packed again");
+    }
+  }
+
+  private static void visitValues(PackedColumn column, DoubleConsumer visitor) {
+    var _ =
+        column.hasValue(
+            value -> {
+              if (!Double.isNaN(value)) {
+                visitor.accept(value);
+              }
+              return false;
+            });
+  }
+
   private static boolean hasRange(PackedColumn column) {
     return !column.packing().packedRange().equals(Packing.ValidRange.UNBOUNDED)
         || !column.packing().unpackedRange().equals(Packing.ValidRange.UNBOUNDED);
@@ -217,11 +270,20 @@ final class StaleRanges {
         removed.indices().stream()
             .mapToDouble(index -> removed.values()[index])
             .summaryStatistics();
+    return createRefusal(variable, column, values, removed.streamValid().count(), reason);
+  }
+
+  private static KelvinException createRefusal(
+      SourceVariable variable,
+      PackedColumn column,
+      DoubleSummaryStatistics values,
+      long totalCount,
+      String reason) {
     return Failures.createInvalid(
         "its valid range removes %d of %d values, from %s to %s, and %s; give %s to keep them, or %s to remove them"
             .formatted(
                 values.getCount(),
-                removed.streamValid().count(),
+                totalCount,
                 values.getMin(),
                 values.getMax(),
                 reason,

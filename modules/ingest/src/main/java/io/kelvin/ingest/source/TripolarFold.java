@@ -82,10 +82,17 @@ public final class TripolarFold {
    */
   static TileData removeCells(TileData tile, boolean mayHaveHalo, Consumer<String> warnings) {
     Shape shape = tile.shape();
-    if (shape.getReadingCount() == 0 || !variesByCell(tile.lat()) || !variesByCell(tile.lon())) {
+    if (shape.getReadingCount() == 0) {
       return tile;
     }
     BitSet elements = new BitSet();
+    if (mayHaveHalo && Math.min(shape.rowCount(), shape.columnCount()) == 1) {
+      findRowHalo(
+          shape.rowCount() == 1 ? tile : RepeatedMeridians.transposeTile(tile), elements, warnings);
+    }
+    if (!variesByCell(tile.lat()) || !variesByCell(tile.lon())) {
+      return removeElements(tile, elements);
+    }
     List<TripolarFold> edges = listEdges(tile, MIN_COLUMN_COUNT);
     for (int index = 0; mayHaveHalo && index < edges.size(); index += 2) {
       TripolarFold last = edges.get(index);
@@ -118,6 +125,59 @@ public final class TripolarFold {
         edge.findCornerRepetitions(/* isLastColumn= */ true, elements);
       }
     }
+    return removeElements(tile, elements);
+  }
+
+  /**
+   * Adds the last cells of a single row that repeat its first. Unlike a closed track or outline, a
+   * row of a global grid is simultaneous, and circles the Earth's axis.
+   */
+  private static void findRowHalo(TileData row, BitSet elements, Consumer<String> warnings) {
+    int columnCount = row.shape().columnCount();
+    if (row.time().strides().column() != 0 || row.lon().strides().column() == 0) {
+      return;
+    }
+    for (int width = 1;
+        width <= MAX_ROW_COUNT && width + MIN_COLUMN_COUNT <= columnCount;
+        width++) {
+      int period = columnCount - width;
+      if (IntStream.range(0, width)
+          .allMatch(
+              column ->
+                  haveSamePosition(
+                      decodeCell(row.lat(), column),
+                      decodeCell(row.lon(), column),
+                      decodeCell(row.lat(), period + column),
+                      decodeCell(row.lon(), period + column)))) {
+        TripolarFold edge = new TripolarFold(row, false);
+        if (edge.circlesAxis(period)) {
+          Set<String> differingNames = new TreeSet<>();
+          edge.addCells(0, edge, 0, column -> column % period, elements, differingNames);
+          reportDifferences("cyclic halo", differingNames, warnings);
+        }
+        return;
+      }
+    }
+  }
+
+  private static double decodeCell(PackedColumn variable, int column) {
+    return variable.decodeValues(variable.strides().getElementIndex(0, 0, column), 1, 1)[0];
+  }
+
+  /** Returns whether the edge row's longitudes turn by 360°, nearly all in one direction. */
+  private boolean circlesAxis(int period) {
+    double[] valid = Arrays.stream(lons[0], 0, period + 1).filter(Double::isFinite).toArray();
+    double netDegrees = 0;
+    double totalDegrees = 0;
+    for (int index = 1; index < valid.length; index++) {
+      double step = Math.IEEEremainder(valid[index] - valid[index - 1], 360);
+      netDegrees += step;
+      totalDegrees += Math.abs(step);
+    }
+    return Math.abs(netDegrees) > 180 && totalDegrees < 2 * 360;
+  }
+
+  private static TileData removeElements(TileData tile, BitSet elements) {
     if (elements.isEmpty()) {
       return tile;
     }
@@ -129,7 +189,7 @@ public final class TripolarFold {
     PackedColumn copy =
         new PackedColumn(lon.name(), lon.units(), lon.type(), values, lon.strides(), lon.packing());
     return new TileData(
-        shape,
+        tile.shape(),
         tile.lat(),
         UnwrittenElements.markMissing(copy, elements),
         tile.time(),
@@ -391,7 +451,10 @@ public final class TripolarFold {
     List<PackedColumn> compared = new ArrayList<>(List.of(tile.time()));
     tile.variables().stream()
         .filter(
-            variable -> variesByCell(variable) && !FootprintColumns.NAMES.contains(variable.name()))
+            variable ->
+                (variesByCell(variable)
+                        || (tile.shape().rowCount() == 1 && variable.strides().column() != 0))
+                    && !FootprintColumns.NAMES.contains(variable.name()))
         .forEach(compared::add);
     for (PackedColumn variable : compared) {
       for (int layer = 0; layer < tile.shape().layerCount(); layer++) {

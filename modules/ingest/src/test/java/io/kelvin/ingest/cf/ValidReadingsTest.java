@@ -9,6 +9,7 @@ import static io.kelvin.format.PackedType.UINT16;
 import static io.kelvin.format.PackedType.UINT8;
 import static io.kelvin.ingest.Readings.assertRefused;
 import static io.kelvin.ingest.Readings.decode;
+import static io.kelvin.ingest.Readings.formatTimes;
 import static io.kelvin.ingest.Readings.getVariableNames;
 import static java.lang.Double.NaN;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
@@ -98,6 +99,17 @@ class ValidReadingsTest {
     assertTrue(message.contains("a position or a fill code"), message);
     lons[10] = -180.5;
     assertEquals(179.5, decode(createTrack(lons).read(), "lon")[10]);
+  }
+
+  /** K1212. Modulo 360, each code is next to the region. */
+  @Test
+  void refusesLongitudeCodeAmongPointsOfARegion() {
+    for (double[] region :
+        new double[][] {{5, 30, -327.68}, {-90, -67, 655.35}, {31, 34, -327.68}}) {
+      double[] lons = new SplittableRandom(0).doubles(300, region[0], region[1]).toArray();
+      lons[10] = region[2];
+      assertRefused(createTrack(lons)::read, "a position or a fill code");
+    }
   }
 
   @Test
@@ -279,6 +291,43 @@ class ValidReadingsTest {
                 .set("valid_range", FLOAT64, 270, 320)
             ::read,
         "removes 2 of 2");
+  }
+
+  /** K1207. The range removes most values, or under half of those that fill the type. */
+  @Test
+  void refusesRangeFromBeforeRepacking() {
+    assertRefused(createPackedRamp(20_000, -300, 4500)::read, "removes 70 of 80", "/v=none");
+    MemoryFile filled = createPackedRamp(32_766, -16_000, 32_767);
+    assertRefused(filled::read, "removes 21 of 80", "packed again");
+    assertEquals(-327.66, decode(filled.read("--valid-range", "/v=none"), "v")[0], 1e-9);
+    assertEquals(NaN, decode(createPackedRamp(20_000, -10_000, 32_767).read(), "v")[0]);
+  }
+
+  private static MemoryFile createPackedRamp(int maxValue, int validMin, int validMax) {
+    double[] values = new double[80];
+    Arrays.setAll(values, index -> Math.rint(maxValue * (index / 39.5 - 1)));
+    return MemoryFile.createPoints(values.length)
+        .add("/v", "n=80", INT16, values)
+        .set("scale_factor", FLOAT64, 0.01)
+        .set("valid_range", INT16, validMin, validMax);
+  }
+
+  /** K1214. */
+  @Test
+  void roundsFloat32TimesThatAreAllWholeMinutes() {
+    assertEquals("2026-01-02T01:00:00Z", formatLastTime(0.5, 25 / 24.0));
+    assertEquals("2026-01-02T00:59:59.997Z", formatLastTime(0.5001, 25 / 24.0));
+  }
+
+  private static String formatLastTime(double... days) {
+    MemoryFile file =
+        new MemoryFile()
+            .add("/lat", "n=2")
+            .add("/lon", "n=2")
+            .add("/v", "n=2")
+            .add("/time", "n=2", FLOAT32, days)
+            .set("units", "days since 2026-01-01");
+    return formatTimes(file.read()).getLast();
   }
 
   @Test

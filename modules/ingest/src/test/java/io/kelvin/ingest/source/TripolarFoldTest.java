@@ -185,6 +185,30 @@ class TripolarFoldTest {
     assertEquals(List.of(), warnings);
   }
 
+  /** K1213. The smaller step gives a closed outline, which does not circle the Earth's axis. */
+  @Test
+  void removesHaloOfSingleRow() {
+    int period = COLUMN_COUNT - 2;
+    int[] originals = IntStream.range(0, COLUMN_COUNT).map(cell -> cell % period).toArray();
+    for (Shape shape :
+        List.of(
+            Shape.ofPoints(COLUMN_COUNT),
+            Shape.ofRows(1, COLUMN_COUNT),
+            Shape.ofRows(COLUMN_COUNT, 1))) {
+      for (int stepDegrees : new int[] {36, 1}) {
+        var tile =
+            new TileData(
+                shape,
+                createColumn("lat", shape, Arrays.stream(originals).asDoubleStream()),
+                createColumn(
+                    "lon", shape, Arrays.stream(originals).mapToDouble(cell -> cell * stepDegrees)),
+                PackedColumn.ofTime(new long[1], Strides.PER_TILE),
+                List.of(createColumn("u", shape, Arrays.stream(originals).asDoubleStream())));
+        assertEquals(stepDegrees == 1 ? COLUMN_COUNT : period, listKept(tile, originals).length);
+      }
+    }
+  }
+
   @Test
   void keepsEachCellOnceBesideCyclicHalo() {
     int period = COLUMN_COUNT - 2;
