@@ -11,7 +11,7 @@ import xarray as xr
 from clusters.local import LocalCluster
 
 import kelvin
-from sources.granules import PIXEL_COUNT, sum_by_day, write_granule
+from sources.granules import PIXEL_COUNT, sum_by_day, write_granule, write_raster
 from sources.servers import FileServer
 
 FILLER_COUNT = 300
@@ -280,3 +280,16 @@ def test_empty_manifest_changes_nothing(cluster: LocalCluster, client: kelvin.Cl
     manifest = write_manifest(tmp_path / "list.txt")
     assert cluster.run_command("ingest", "unchanged", "--manifest", manifest, "--replace") == []
     assert sum_by_day(client, "unchanged") == {0: PIXEL_COUNT}
+
+
+def test_moved_archives_keep_their_tiles(client: kelvin.Client, tmp_path: Path) -> None:
+    """K1215: all but two of the ids have a hash of the archive's path."""
+    directory = tmp_path / "downloads"
+    directory.mkdir()
+    for value in range(1, 6):
+        write_archive(directory / f"{value}/download.zip", write_raster(tmp_path / "data.tif", value), "data.tif")
+    options = {"keep_both": True, "time": "2026-01-01"}
+    tiles = client.ingest("moved", directory, **options)
+    moved_tiles = client.ingest("moved", directory.rename(tmp_path / "moved"), **options)
+    assert sorted(tile.version for tile in moved_tiles) == sorted(tile.version for tile in tiles)
+    assert sum_by_day(client, "moved", "band_1") == {0: 11 * 15}

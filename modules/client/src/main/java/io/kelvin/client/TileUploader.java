@@ -22,6 +22,7 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -92,6 +93,17 @@ public final class TileUploader {
         throw failure;
       }
       return Optional.empty();
+    }
+  }
+
+  /** Passes the id of each live tile of the dataset, which must exist, to {@code visitor}. */
+  public void visitTileIds(Consumer<String> visitor) {
+    for (long version = 0; version >= 0; ) {
+      Map<String, Object> page =
+          coordinators.getJson(datasetPath + "/tiles?limit=10000&after=" + version);
+      Json.getList(page, "tiles")
+          .forEach(tile -> visitor.accept(Json.getString(Json.asObject(tile, "tiles"), "tile_id")));
+      version = page.get("next_after") == null ? -1 : Json.getLong(page, "next_after");
     }
   }
 

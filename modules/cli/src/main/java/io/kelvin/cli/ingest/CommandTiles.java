@@ -1,5 +1,6 @@
 package io.kelvin.cli.ingest;
 
+import io.kelvin.client.TileUploader;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.sources.SourceEntry;
@@ -7,6 +8,7 @@ import io.netty.util.collection.LongObjectHashMap;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -36,6 +38,7 @@ final class CommandTiles {
   /** By the id of a live tile, the sources that could supersede it: their locations by hash. */
   private final Map<String, Map<Long, String>> successorsById = new HashMap<>();
 
+  private final MovedMembers movedMembers = new MovedMembers();
   private final boolean replace;
   private long sourceCount;
   private boolean areSuccessorsKnown;
@@ -127,6 +130,16 @@ final class CommandTiles {
   /** Follows the first attempt of every source, in every shard. */
   synchronized void closeSuccessors() {
     areSuccessorsKnown = true;
+  }
+
+  /** See {@link MovedMembers#findTileId}. Its requests do not hold this object's lock. */
+  Optional<String> findMovedTileId(
+      TileUploader uploader, String tileId, List<String> contentHashes) {
+    return movedMembers.findTileId(uploader, tileId, contentHashes, this::isListed);
+  }
+
+  private synchronized boolean isListed(String tileId) {
+    return hasState(tileId, LISTED);
   }
 
   synchronized void addAcknowledgement(String tileId) {

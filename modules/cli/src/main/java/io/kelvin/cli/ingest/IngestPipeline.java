@@ -229,8 +229,7 @@ public final class IngestPipeline {
       reservation.shrink(upload.tile().bytes().length);
       checkNoFatalFailure(); // this tile may have waited for the heap of a tile that has failed
       try {
-        Map<String, Object> acknowledgement =
-            target.apply((tileId, options) -> sendTile(input, tileId, upload, options));
+        Map<String, Object> acknowledgement = target.apply(createSender(input, upload));
         report.addAcknowledgement(acknowledgement, upload.tile());
         input.recordVersion(Json.getLong(acknowledgement, "version"));
         return true;
@@ -249,6 +248,20 @@ public final class IngestPipeline {
         return false;
       }
     }
+  }
+
+  private TileInput.Sender createSender(TileInput input, TileUpload upload) {
+    return new TileInput.Sender() {
+      @Override
+      public Map<String, Object> sendTile(String tileId, ConflictOptions options) {
+        return IngestPipeline.this.sendTile(input, tileId, upload, options);
+      }
+
+      @Override
+      public List<String> listContentHashes() {
+        return upload.listHashes(input.listOptionsTexts());
+      }
+    };
   }
 
   /** Returns the hash of the input's live tile if that is in format 1 and {@code format} is not. */

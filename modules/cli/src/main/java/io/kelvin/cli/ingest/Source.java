@@ -7,6 +7,7 @@ import io.kelvin.sources.SourceFile;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,7 @@ public record Source(
     @Nullable Scene scene) {
   private static final String MEMBER_SEPARATOR = "!/";
   private static final int ID_HASH_LENGTH = 16;
+  private static final Pattern ID_HASH = Pattern.compile("~[0-9a-f]{" + ID_HASH_LENGTH + "}/");
 
   /** The position of a file in {@code archive}. */
   record Member(SourceFile archive, Optional<String> archiveRevision, String path) {}
@@ -53,6 +55,11 @@ public record Source(
     String archiveName = member.archive.getName();
     String hash = Sha256.computeHex(new byte[0], getIdentity()).substring(0, ID_HASH_LENGTH);
     return List.of(name, archiveName + "/" + name, archiveName + "~" + hash + "/" + name);
+  }
+
+  /** Returns {@code ARCHIVE/NAME} for {@code ARCHIVE~HASH/NAME}, and any other id unchanged. */
+  static String removeIdHash(String tileId) {
+    return ID_HASH.matcher(tileId).replaceFirst("/");
   }
 
   static boolean isMemberLocation(String location) {

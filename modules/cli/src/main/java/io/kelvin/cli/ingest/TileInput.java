@@ -14,6 +14,9 @@ public interface TileInput {
   /** Uploads the encoded tile, and returns the acknowledgement. */
   interface Sender {
     Map<String, Object> sendTile(String tileId, ConflictOptions options);
+
+    /** Returns each content hash that a stored tile with the same content can have. */
+    List<String> listContentHashes();
   }
 
   String getTileId();

@@ -189,6 +189,15 @@ final class TileTarget {
       if (!options.replace() && !options.keepBoth()) {
         throw failure;
       }
+      // No comparison follows that would show the member's own tile from another path.
+      Optional<String> movedId =
+          options.keepBoth() && id.equals(candidateIds.getLast())
+              ? commandTiles.findMovedTileId(uploader, id, sender.listContentHashes())
+              : Optional.empty();
+      if (movedId.isPresent()) {
+        settleId(movedId.get());
+        return Optional.empty();
+      }
       // The id is checked between the upload's two requests, and its base version covers the rest.
       Predicate<String> isProtected = options.isInBatch().or(_ -> fetchLocation(id).isPresent());
       return Optional.of(

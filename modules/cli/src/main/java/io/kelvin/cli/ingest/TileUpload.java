@@ -63,6 +63,10 @@ record TileUpload(EncodedTile tile, TileFormat format, String contentHash, TileM
     return computeHashes(tile, format, optionsTexts).contains(hash);
   }
 
+  List<String> listHashes(List<String> optionsTexts) {
+    return computeHashes(tile, format, optionsTexts);
+  }
+
   private static List<String> computeHashes(
       EncodedTile tile, TileFormat format, List<String> optionsTexts) {
     String prefix = format == TileFormat.VERSION_1 ? "" : "%02x".formatted(format.getVersion());
