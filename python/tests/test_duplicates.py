@@ -295,6 +295,25 @@ def test_repeated_readings_are_a_conflict(archive: Archive, kind: str, has_scala
     assert [entry["match"] for entry in archive.client.list_duplicates(archive.dataset)] == ["repeated_readings"]
 
 
+def pack_by_range(series: xr.Dataset, dtype: str = "int16") -> xr.Dataset:
+    packed = series.copy()
+    low, high = float(series.sst.min()), float(series.sst.max())
+    step = (high - low) / (2 * np.iinfo(dtype).max - 2)
+    packed.sst.encoding = {"dtype": dtype, "scale_factor": step, "add_offset": (low + high) / 2}
+    packed.sst.encoding["_FillValue"] = np.iinfo(dtype).min
+    return packed
+
+
+@pytest.mark.parametrize(("first_hour", "is_first_packed"), [(20, True), (24, True), (20, False)])
+def test_separately_packed_downloads_are_a_conflict(archive: Archive, first_hour: int, is_first_packed: bool) -> None:
+    """K1211."""
+    first, second = create_series(range(25)), create_series(range(first_hour, 70))
+    archive.ingest_tiles({"first": pack_by_range(first) if is_first_packed else first})
+    archive.assert_conflict({"second": pack_by_range(second)}, f"remove the {(25 - first_hour) * 1200} readings")
+    with pytest.warns(UserWarning, match="readings too"):
+        archive.ingest_tiles({"other_values": pack_by_range(second + 0.01)})
+
+
 def test_one_of_two_concurrent_days_with_a_common_midnight_commits(archive: Archive) -> None:
     days = {f"day_{day}": create_series(range(24 * day, 24 * day + 25)).assign_coords(cycle=day) for day in range(2)}
     with pytest.raises(kelvin.IngestError, match="1200 readings that both have at 2026-01-02T00:00:00Z") as error:
@@ -493,3 +512,29 @@ def test_beams_in_different_groups_are_accepted(archive: Archive) -> None:
     ingest_beam("right", "gt1r", 0.013)
     with pytest.raises(kelvin.IngestError, match=r'"left".*same orbit'):
         ingest_beam("revised_left", "gt1l", 0.026)
+
+
+def create_dry_margin(hours: range, first_column: int) -> xr.Dataset:
+    series = create_series(hours, first_column)
+    return series.where(series.lon != 19.5, 0)
+
+
+FALSE_CONFLICTS = {
+    "K1203_regions": (create_dry_margin(range(10), 0), create_dry_margin(range(12), 39), "some of the same readings"),
+    "K1203_layers": (create_scene().assign_coords(soil=1), create_scene().assign_coords(soil=2), "times and values"),
+    "K1204_forecasts": (create_series(range(10)), create_series(range(2, 12)) + 1, "over half"),
+    "K1205_tiny_images": (create_scene(2e-7), create_scene(2e-7, first_column=200) + 1, "over half"),
+}
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, reason="K1203 to K1205: distinct files resemble duplicates")
+@pytest.mark.parametrize("kind", FALSE_CONFLICTS)
+def test_tiles_that_resemble_duplicates_are_accepted(archive: Archive, kind: str) -> None:
+    first, second, cause = FALSE_CONFLICTS[kind]
+    archive.ingest_tiles({"first": first})
+    try:
+        archive.ingest_tiles({"second": second})
+    except kelvin.IngestError as error:
+        if error.code != "conflict" or cause not in str(error):
+            raise
+        pytest.fail("the second file is a conflict")

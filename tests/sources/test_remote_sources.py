@@ -47,6 +47,14 @@ def test_credentials_reach_only_their_host(cluster: LocalCluster, server: FileSe
     assert cluster.run_command("ingest", "logins", f"{server.url}/own.nc")[0]["version"] == tile["version"]
 
 
+@pytest.mark.xfail(raises=pytest.fail.Exception, reason="K1208: a password of digits and a slash is a port and a path")
+def test_password_of_digits_and_a_slash_is_not_printed(cluster: LocalCluster, server: FileServer) -> None:
+    """The server's address and port stand for the user and the password's start."""
+    (line,) = cluster.run_command("ingest", "digits", f"{server.url}/s3cret@127.0.0.1/a.nc", status=2)
+    if "s3cret" in json.dumps(line):
+        pytest.fail("the error has the password")
+
+
 def test_reads_sidecar_of_remote_raster(client: kelvin.Client, server: FileServer) -> None:
     path = write_raster(server.directory / "a.tif", 3)
     Path(f"{path}.aux.xml").write_text(

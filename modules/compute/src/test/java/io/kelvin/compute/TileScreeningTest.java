@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.kelvin.cluster.NodeRuntime;
 import io.kelvin.compute.LatticeTile.Lattice;
 import io.kelvin.compute.LatticeTile.Reading;
+import io.kelvin.fakes.KnownBugs;
 import io.kelvin.format.Shape;
 import io.kelvin.protocol.BlobMethods;
 import io.kelvin.protocol.DriverMethods;
@@ -228,6 +229,21 @@ class TileScreeningTest {
               1));
     }
     return new LatticeTile(Shape.ofPoints(count), moved);
+  }
+
+  @Test
+  void screeningAgainstCachedTilesDecodesTheUploadOnce() {
+    TileComparer comparer = createComparer(AMPLE_CACHE_BYTES);
+    Tile tile = storeTile(createPoints(0));
+    screenTiles(comparer, createRequest(Criterion.ANY_PARTNER, tile, List.of()));
+    CompareTilesRequest.Builder request =
+        createRequest(Criterion.ANY_PARTNER, storeTile(createPoints(1)), List.of());
+    request.getScreeningBuilder().addBlobIds(tile.getBlobId());
+    long requestCount = countReadRequests();
+    assertEquals(1, screenTiles(comparer, request).getExcludedBlobIdsCount());
+    // One request is for the upload's index.
+    long passCount = countReadRequests() - requestCount - 1;
+    KnownBugs.expectFailure("K1209", passCount > 1, "one node decodes each upload twice");
   }
 
   @Test

@@ -7,6 +7,8 @@ import static io.kelvin.ingest.Readings.getVariableNames;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import io.kelvin.core.KelvinException;
+import io.kelvin.fakes.KnownBugs;
 import io.kelvin.format.PackedType;
 import io.kelvin.ingest.layout.Layout;
 import java.util.List;
@@ -365,6 +367,26 @@ class AmbiguousFilesTest {
             .add("/v", "station=2 time=3")
             .set("coordinates", "lat lon start_date");
     assertEquals("2020-01-01T02:00:00Z", formatTimes(file.read()).getLast());
+  }
+
+  @Test
+  void readsOneStepOfStationsBesideASecondTime() {
+    MemoryFile file =
+        new MemoryFile()
+            .add("/lat", "station=2")
+            .add("/lon", "station=2")
+            .add("/v", "station=2")
+            .add("/time", "", 5)
+            .set("units", HOURS)
+            .add("/time2", "station=2", 1, 2);
+    assertEquals("2020-01-01T05:00:00Z", formatTimes(file.read("--time", "/time")).getLast());
+    boolean isRefused = false;
+    try {
+      file.read();
+    } catch (KelvinException failure) {
+      isRefused = String.valueOf(failure.getMessage()).contains("--time");
+    }
+    KnownBugs.expectFailure("K1202", isRefused, "one step of stations is refused as ambiguous");
   }
 
   private static MemoryFile createValues(PackedType type) {
