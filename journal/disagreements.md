@@ -19,7 +19,7 @@ An audit of release 0.6.0 listed 20 pairs of statements that could not both be t
 | 12 | Compaction leaves every snapshot readable | A swap superseded the latest version | System, from feature level 6 |
 | 13 | A release waits for the backup | Inputs were deleted although no backup was left | System: the deletion rule needs a backup that was read back |
 | 14 | From 0.6.0 on, a release runs with its predecessor | 0.6.0 runs with no earlier one | Page: the predecessor must be 0.6.0 or later |
-| 15 | A node is dead after 4.8 s at 1,000 nodes | After 27 s on one host | Page: 4.8 s is the timeout before the extensions for late heartbeats, which the HTTP API's page lists |
+| 15 | A node is dead after 4.8 s at 1,000 nodes | After 27 s on one host | Page: its table of extensions lacked the 25 ms for each node beyond 32 on one host |
 | 16 | A change takes effect once per key | It ran again after an election | System, from feature level 6 (K712). The page states that level |
 | 17 | Ingest never ranks interpretations | It guesses ranges, HDF4 offsets and unnamed dimensions | Page: it names these three fixed rules |
 | 18 | No unit differs from every unit with a dimension | Not for a GeoTIFF's file item | System; `test_units_outside_the_band_must_agree` |
