@@ -357,6 +357,15 @@ def test_float32_copy_of_a_small_cube_is_a_conflict(archive: Archive) -> None:
     assert archive.count_values() == values.size - 1
 
 
+def test_rounded_copy_of_a_cube_with_one_step_per_chunk_is_a_conflict(archive: Archive) -> None:
+    """K1216."""
+    offsets, values = 3e-4 * np.arange(50), np.random.default_rng(0).random((20, 50, 50))
+    coordinates = {"time": TIME + np.arange(20).astype("m8[D]"), "lat": 40.123456 + offsets, "lon": 10.654321 + offsets}
+    cube = xr.Dataset({"sst": (("time", "lat", "lon"), np.where(values < 0.05, np.nan, values))}, coordinates)
+    archive.ingest_tiles({"original": cube})
+    archive.assert_conflict({"copy": cube.assign_coords(lat=cube.lat.round(4), lon=cube.lon.round(4))}, '"original"')
+
+
 def test_narrow_tile_beside_a_fine_raster_reports_no_overlap(archive: Archive) -> None:
     rows, columns = np.mgrid[:200, :210]
     coordinates = {"time": TIME, "lat": 47 + 3e-5 * rows[:, 0], "lon": 8 + 3e-5 * columns[0]}

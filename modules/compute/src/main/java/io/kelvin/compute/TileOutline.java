@@ -223,9 +223,7 @@ record TileOutline(
     double pixelCount = (double) readingCount / stepCount;
     double squareDegrees = (bounds.east() - bounds.west()) * (bounds.north() - bounds.south());
     // The box of a single row or column has no area.
-    return Math.min(
-        estimateSpacingDegrees(),
-        Math.max(Math.sqrt(squareDegrees / pixelCount), getExtentDegrees() / pixelCount));
+    return Math.max(Math.sqrt(squareDegrees / pixelCount), getExtentDegrees() / pixelCount);
   }
 
   /**
