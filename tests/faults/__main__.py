@@ -58,6 +58,9 @@ def create_parser() -> argparse.ArgumentParser:
     random_parser.add_argument("--no-compact", action="store_true", help="do not compact the dataset continuously")
     random_parser.add_argument("--defaults", action="store_true", help="use the default outage timeout and segments")
     random_parser.add_argument(
+        "--default-periods", action="store_true", help="use the default snapshot retention and upload timeout"
+    )
+    random_parser.add_argument(
         "--fault-seconds", type=float, nargs="+", default=SHORT_DURATIONS_SECONDS, help="the fault durations to draw"
     )
     reuse_parser.add_argument("--memory", type=int, default=64, help="each compute node's, in MiB")
@@ -196,6 +199,7 @@ def run_command(arguments: argparse.Namespace) -> bool:
             uses_cache=not arguments.no_cache,
             is_compacted=not arguments.no_compact,
             uses_defaults=arguments.defaults,
+            uses_default_periods=arguments.default_periods,
         )
         run_random_faults(
             directory, arguments.seconds, arguments.seed, arguments.dataset, options, arguments.fault_seconds

@@ -58,6 +58,8 @@ class Options:
     max_feature_level: int | None = None
     uses_defaults: bool = False
     """The outage timeout and the size of segments are the defaults, and nodes also restart in maintenance."""
+    uses_default_periods: bool = False
+    """So are the snapshot retention and the upload timeout. Ended and uncommitted tiles then outlast the run."""
 
     def with_segments(self) -> Self:
         return replace(self, is_compacted=True, starts_with_segments=True)
@@ -71,7 +73,10 @@ class Testbed:
     def __init__(self, directory: Path, options: Options) -> None:
         self.history = History(directory / "history.jsonl")
         self._replica_count = options.replica_count
-        settings = _SETTINGS | {"replica_count": options.replica_count, "node.memory": options.memory_bytes}
+        self._collects_tiles = not options.uses_default_periods
+        settings = {"replica_count": options.replica_count, "node.memory": options.memory_bytes}
+        if self._collects_tiles:
+            settings |= _SETTINGS
         if not options.uses_defaults:
             settings |= _SCENARIO_SETTINGS | (_COMPACTION_SETTINGS if options.is_compacted else {})
         if options.max_feature_level:
@@ -99,9 +104,11 @@ class Testbed:
             options.is_compacted,
         )
         self.session = Session(self.target, Random(0))
-        load.ingest_base_tiles(self.session, SNAPSHOT_RETENTION_SECONDS, options.workload, options.max_feature_level)
+        retention_seconds = SNAPSHOT_RETENTION_SECONDS if self._collects_tiles else None
+        load.ingest_base_tiles(self.session, retention_seconds, options.workload, options.max_feature_level)
         # A resent upload leaves an uncommitted file, which a restore cannot tell from an acknowledged tile.
-        assert wait_until(lambda: not self._count_uncommitted_files(), RECOVERY_TIMEOUT_SECONDS)
+        if self._collects_tiles:
+            assert wait_until(lambda: not self._count_uncommitted_files(), RECOVERY_TIMEOUT_SECONDS)
         if options.starts_with_segments:
             self.compact_and_release(self.session)
 
@@ -140,11 +147,13 @@ class Testbed:
         for node in self.cluster.get_nodes("storage") + self.cluster.get_nodes("compute"):
             tile_files = node.list_files("tiles")
             replica_count = sum(node.id in tile["replicas"] for tile in tiles)
-            if len(tile_files) != replica_count and not self.target.is_compacted:
+            if len(tile_files) != replica_count and not self.target.is_compacted and self._collects_tiles:
                 surplus_files.append(f"{node.id} has {len(tile_files)} tile files for {replica_count} replicas")
             if result_files := node.list_files("results"):
                 surplus_files.append(f"{node.id} has {len(result_files)} result files, such as {result_files[0]}")
-        return surplus_files + (self._find_surplus_segments() if self.target.is_compacted else [])
+        if self.target.is_compacted and self._collects_tiles:
+            surplus_files += self._find_surplus_segments()
+        return surplus_files
 
     def _find_surplus_segments(self) -> list[str]:
         """After a last compaction, the storage nodes have replica_count copies of each segment, and no other tile."""
