@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -110,6 +111,13 @@ final class LoopStateMachine<C extends MessageLite, R> extends BaseStateMachine 
     if (!Files.exists(metadata) && (configurationCopy.exists() || store.hasSnapshot())) {
       // Ratis would format the directory, which deletes the snapshot.
       throw new IOException(metadata + " is missing");
+    }
+    if (Files.exists(metadata) && Files.size(metadata) == 0) {
+      // Ratis renames its temporary file even if the write has failed, as on a full disk.
+      // LogRecovery raises this term to the log's, and RestartGate covers the lost vote.
+      LOGGER.warn("{} is empty; taking the term from the log", metadata);
+      Files.writeString(
+          metadata, "term=0\nvotedFor=\n", StandardOpenOption.WRITE, StandardOpenOption.SYNC);
     }
     configurationCopy.recoverOriginal();
   }

@@ -205,6 +205,24 @@ class DiskFaultTest {
     assertEquals(committed, group.waitForAgreement());
   }
 
+  /** Ratis renames the empty temporary file of a write that has failed on a full disk. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void membersWithAnEmptyTermFileLeadInANewTerm(int memberCount) throws IOException {
+    List<String> ids = IDS.subList(0, memberCount);
+    group.setConfiguredIds(ids.toArray(String[]::new));
+    for (int startCount = 0; startCount < 3; startCount++) {
+      group.startAll();
+      commitValue();
+      group.stopAll();
+    }
+    for (String id : ids) {
+      Files.write(getPath(id, "current/raft-meta"), new byte[0]);
+    }
+    assertTrue(group.startAll().leaderTerm > 3);
+    assertEquals(committed, group.waitForAgreement());
+  }
+
   /** Damages a and b, since either can lead, while they run. */
   @ParameterizedTest
   @ValueSource(strings = {"flipped snapshot", "deleted snapshot", "flipped log"})
