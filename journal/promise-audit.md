@@ -384,6 +384,9 @@ Violations were attributed to bugs by their message and the fault that they over
 | be5af27e | 33 | 14,202 | 1,425 | None |
 | c9500255 | 26 | 7,184 | 730 | None |
 
+The `unavailable` of 835affc9 did not recur on 7f253df8: four clients ran 429 queries across 15 consecutive kills of all nodes, with no error or wrong count, and the longest took 11 s.
+A client reports that code after 60 s without a leader, as documented, which consecutive outages can cause. The first history was not examined, so that remains a guess.
+
 No run lost an acknowledged tile. The second did not check that disks and memory are released. Most bugs were found by reading the code and
 trying unusual inputs, not by these runs: see the `bug-*.md` files.
 

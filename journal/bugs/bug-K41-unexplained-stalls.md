@@ -18,6 +18,9 @@ In an earlier run of that script, the three paused nodes exited without a log re
 situation a paused `sleep` ended with SIGHUP, and a running one did not. So the cause was outside the nodes. The first record has no details, so this
 is only its likely explanation. Start a test that pauses nodes from a shell that outlives it, or in its own session.
 
+The mechanism was later shown on a storage node, started with `kelvin node` in a process group of its own. When its parent ended while it was paused, it exited with status 129, which is SIGHUP, and logged
+nothing. Without the pause it kept running. The kernel sends SIGHUP and SIGCONT to a group that is orphaned while a member is stopped. `kelvin cluster start` gives each node its own session, and is not affected.
+
 ## False deaths on a starved host (partly fixed)
 
 - **How it showed.** 243 nodes on a host at load 500 had 75 false deaths, and 2 of 12 queries failed ([scaling](../scaling.md)).

@@ -10,3 +10,5 @@
 ## Retest
 
 An independent tester (a model): On 25a9bd1, the fix held for 16 queries, 32 explanations and one kill.
+
+The test passed once more on 7f253df8, on a loaded machine. The code that failed was never released, so no other cause could be examined.
