@@ -164,6 +164,7 @@ One file per design decision, with every option, its numbers and the wrong guess
 
 ## Operations and scale
 
+- [Power loss and 1,000 nodes on 0.7.0](power-loss-and-1000-nodes.md)
 - [Moving tile bytes between nodes](transport.md)
 - [Clear text and the admin token between hosts](clear-text.md)
 - [Sizing the nodes' JVMs](jvm-sizing.md)
