@@ -23,6 +23,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -207,13 +208,10 @@ public final class TileUploader {
     Session session = firstSession;
     Retry retry = coordinators.createRetry().deferDeadline();
     Set<String> untrustedOrigins = new HashSet<>();
+    Set<String> failedOrigins = new HashSet<>();
     long lastProgress = getKnownProgress();
     while (true) {
-      List<String> urls =
-          suspectHosts.filterUrls(
-              session.urls().stream().allMatch(suspectHosts::isSuspect)
-                  ? session.listAllUrls()
-                  : session.urls());
+      List<String> urls = selectUrls(session, failedOrigins);
       String url = urls.get(ThreadLocalRandom.current().nextInt(urls.size()));
       int timeoutMillis =
           TIMEOUT_FACTOR * retry.getAttemptTimeoutMillis() + tile.length / MIN_BYTES_PER_MILLI;
@@ -263,6 +261,7 @@ public final class TileUploader {
         throw failure;
       }
       suspectHosts.addFailure(url);
+      failedOrigins.add(HttpCall.getOrigin(url));
       if (UploadBacklog.isAdvancing(failure)) {
         progressCount.incrementAndGet();
       }
@@ -274,6 +273,23 @@ public final class TileUploader {
       retry.awaitNextAttempt(failure);
       session = getSession();
     }
+  }
+
+  /**
+   * Returns the URLs for an upload's next attempt. An attempt can outlast a suspicion, so {@code
+   * failedOrigins} are excluded until every node has failed, which clears them.
+   */
+  private List<String> selectUrls(Session session, Set<String> failedOrigins) {
+    Predicate<String> isUntried =
+        url -> failedOrigins.isEmpty() || !failedOrigins.contains(HttpCall.getOrigin(url));
+    if (session.listAllUrls().stream().noneMatch(isUntried)) {
+      failedOrigins.clear();
+    }
+    List<String> urls = session.urls().stream().filter(isUntried).toList();
+    return suspectHosts.filterUrls(
+        urls.stream().allMatch(suspectHosts::isSuspect)
+            ? session.listAllUrls().stream().filter(isUntried).toList()
+            : urls);
   }
 
   /** A refused URL is replaced by a new one, which a coordinator denies to a revoked token. */

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
@@ -58,6 +59,48 @@ class SlowUploadTest {
           exchange.getRequestBody().transferTo(OutputStream.nullOutputStream());
           sendJson(exchange, Reply.ofError(ErrorCode.UNAVAILABLE));
         });
+  }
+
+  /** K1231. From the second upload on every relay is suspect, so that state cannot order them. */
+  @Test
+  void uploadTriesEveryRelayBeforeItRepeatsOne() throws IOException {
+    int relayCount = 4;
+    List<Integer> ports = new CopyOnWriteArrayList<>();
+    List<HttpServer> nodes = new ArrayList<>();
+    List<String> urls = new ArrayList<>();
+    try (FakeServer coordinator = new FakeServer()) {
+      for (int index = 0; index < relayCount; index++) {
+        HttpServer node =
+            HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        node.createContext(
+            "/up",
+            exchange -> {
+              exchange.getRequestBody().transferTo(OutputStream.nullOutputStream());
+              ports.add(exchange.getLocalAddress().getPort());
+              sendJson(
+                  exchange,
+                  ports.size() % relayCount == 0
+                      ? Reply.ofJson("version", 6)
+                      : Reply.ofError(ErrorCode.UNAVAILABLE));
+            });
+        node.start();
+        nodes.add(node);
+        urls.add("http://127.0.0.1:" + node.getAddress().getPort() + "/up?ticket=t");
+      }
+      coordinator.addReplies("/v1/", Reply.ofJson("base_version", 5, "urls", urls));
+      var options = new ConnectionOptions(List.of(coordinator.getUrl()), "t");
+      TileUploader uploader =
+          new KelvinClient(
+                  new Coordinators(options, FakeServer.LONG_ATTEMPT_TIMEOUT_MILLIS, () -> false))
+              .createUploader("d");
+      for (int round = 0; round < 5; round++) {
+        ports.clear();
+        uploader.uploadTile("a", new byte[1], "ff", false);
+        assertEquals(relayCount, ports.stream().distinct().count(), ports::toString);
+      }
+    } finally {
+      nodes.forEach(node -> node.stop(0));
+    }
   }
 
   private static void assertThirdAttemptSucceeds(HttpHandler failingAttempt) throws IOException {

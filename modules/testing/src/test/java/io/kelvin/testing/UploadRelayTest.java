@@ -124,6 +124,16 @@ class UploadRelayTest {
   }
 
   @Test
+  void nodeThatReachesOneOfTwoStorageNodesGivesUpAfterOneAttempt() {
+    network.requestDelayMillis = call -> call.to().startsWith("storage-a") ? 3_600_000 : 1;
+    CompletableFuture<TileAcknowledgement> upload = startUpload();
+    loop.runUntil(upload::isDone, 600_000);
+    assertEquals(ErrorCode.UNAVAILABLE, KelvinException.from(upload.exceptionNow()).getCode());
+    KnownBugs.expectFailure(
+        "K1231", placementCount > 1, placementCount + " attempts held the upload");
+  }
+
+  @Test
   void outdatedVerdictOfTheProbeFailsNoUpload() {
     isStorageUnreachable = true;
     CompletableFuture<TileAcknowledgement> upload = startUpload();
