@@ -202,7 +202,10 @@ final class LayoutChecker implements FakeNetwork.Observer {
     }
   }
 
-  /** Each retained chunk of a released file must be in a remaining file that is redundant. */
+  /**
+   * Each retained chunk of a released file must be in a remaining file that is redundant, unless
+   * its tile has ended and the file has no replica that the release could delete.
+   */
   private void checkReleasedChunks(List<TileRecord> releasedFiles) {
     Map<Long, Set<Chunk>> keptChunks = new HashMap<>();
     cluster.getRetainedTiles().stream()
@@ -217,10 +220,13 @@ final class LayoutChecker implements FakeNetwork.Observer {
                                 .computeIfAbsent(version, _ -> new HashSet<>())
                                 .addAll(chunks)));
     for (TileRecord file : releasedFiles) {
+      boolean isLost = file.getReplicaNodeNumbersCount() == 0;
       getContents(file.getBlobId())
           .forEach(
               (version, chunks) -> {
-                if (findTile(version).isPresent()
+                if (findTile(version)
+                        .filter(tile -> !isLost || tile.getEndVersion() == 0)
+                        .isPresent()
                     && !keptChunks.getOrDefault(version, Set.of()).containsAll(chunks)) {
                   cluster.reportFailure(
                       "P2: blob %x is released without verified copies of version %d"
