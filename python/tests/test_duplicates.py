@@ -314,6 +314,38 @@ def test_separately_packed_downloads_are_a_conflict(archive: Archive, first_hour
         archive.ingest_tiles({"other_values": pack_by_range(second + 0.01)})
 
 
+def create_two_variables(hours: range) -> xr.Dataset:
+    series = create_series(hours)
+    return series.assign(wind=series.sst / 3)
+
+
+@pytest.mark.parametrize("first_hour", [24, 18])
+def test_overlap_with_another_mask_of_one_variable_is_a_conflict(archive: Archive, first_hour: int) -> None:
+    """K1282."""
+    archive.ingest_tiles({"first": create_two_variables(range(25))})
+    second = create_two_variables(range(first_hour, 70))
+    second["wind"] = second.wind.where(second.lat > 10)
+    archive.assert_conflict({"second": second}, f"remove the {(25 - first_hour) * 1200} readings")
+
+
+@pytest.mark.filterwarnings("ignore:.*readings too")
+@pytest.mark.parametrize("min_lat", [1, 7, 8], ids=["other_values", "common_constant", "disjoint_masks"])
+def test_masked_measurements_with_a_common_variable_are_accepted(archive: Archive, min_lat: int) -> None:
+    first, second = (create_two_variables(hours) for hours in (range(25), range(18, 70)))
+    first["sst"] = first.sst.where(first.lat != 7, 0).where(first.lat <= 7)
+    second["sst"] = 1.01 * second.sst.where(second.lat != 7, 0).where(second.lat >= min_lat)
+    archive.ingest_tiles({"first": first})
+    archive.ingest_tiles({"second": second})
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, reason="K1285: exchanged bands look like other measurements")
+@pytest.mark.filterwarnings("ignore:.*readings too")
+def test_overlap_with_exchanged_bands_is_a_conflict(archive: Archive) -> None:
+    first, second = (create_two_variables(hours) for hours in (range(25), range(24, 70)))
+    archive.ingest_tiles({"first": first.rename(sst="band_1", wind="band_2")})
+    archive.assert_conflict({"second": second.rename(sst="band_2", wind="band_1")}, "same readings")
+
+
 def test_one_of_two_concurrent_days_with_a_common_midnight_commits(archive: Archive) -> None:
     days = {f"day_{day}": create_series(range(24 * day, 24 * day + 25)).assign_coords(cycle=day) for day in range(2)}
     with pytest.raises(kelvin.IngestError, match="1200 readings that both have at 2026-01-02T00:00:00Z") as error:

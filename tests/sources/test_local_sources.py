@@ -228,3 +228,12 @@ def test_rerun_with_another_spelling_of_the_instant_is_no_conflict(client: kelvi
         assert {ingest_at(dataset, time) for time in [*spellings, "2026-01-02T00:00:00Z"]} == {version}
     with pytest.raises(kelvin.IngestError, match="--replace"):
         ingest_at("spelling_0", "2026-01-02T00:00:01Z")
+
+
+def test_members_with_one_name_must_be_extracted(client: kelvin.Client, tmp_path: Path) -> None:
+    """K1284."""
+    with zipfile.ZipFile(path := tmp_path / "days.zip", "w") as archive:
+        for day in range(2):
+            archive.write(write_granule(tmp_path / f"{day}.nc", day), f"{day}/a.nc")
+    with pytest.raises(kelvin.IngestError, match=r"1/a\.nc has the same tile id.*extract it and ingest it with"):
+        client.ingest("member_names", path)

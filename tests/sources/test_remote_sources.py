@@ -29,6 +29,15 @@ def test_retries_and_names_failures(cluster: LocalCluster, client: kelvin.Client
     assert sum_by_day(client, "http") == {0: 12, 1: 12, 2: 12, 3: 24}
 
 
+@pytest.mark.parametrize("encoding", ["utf-8", "latin-1"])
+def test_follows_location_with_unescaped_characters(client: kelvin.Client, server: FileServer, encoding: str) -> None:
+    """K1283. The server encodes a header as Latin-1."""
+    write_granule(server.directory / "météo à midi.nc", 0)
+    server.redirects["/latest.nc"] = "/météo à midi.nc".encode(encoding).decode("latin-1")
+    client.ingest(f"location_{encoding}", f"{server.url}/latest.nc")
+    assert sum_by_day(client, f"location_{encoding}") == {0: PIXEL_COUNT}
+
+
 def test_credentials_reach_only_their_host(cluster: LocalCluster, server: FileServer, tmp_path: Path) -> None:
     server.login = "ada:s3cret"
     write_granule(server.directory / "own.nc", 0)

@@ -92,6 +92,17 @@ def test_redirect_hides_no_sidecar_silently(client: kelvin.Client, server: FileS
         client.ingest("redirect_service", f"{server.url}/latest.tif", **OPTIONS)
 
 
+def test_finds_sidecar_beside_a_signed_redirect_without_a_suffix(client: kelvin.Client, server: FileServer) -> None:
+    """K1280."""
+    write_scaled_raster(server.directory / "store/scene")
+    server.redirects["/latest.tif"] = "/store/scene?X-Amz-Signature=1"
+    assert_scaled_and_then_skipped(client, "signed_object", f"{server.url}/latest.tif")
+
+    server.redirects["/latest.tif"] = "/store/scene?version=3&X-Amz-Signature=1"
+    with pytest.warns(UserWarning, match="request to a service"):
+        client.ingest("signed_service", f"{server.url}/latest.tif", **OPTIONS)
+
+
 def test_finds_sidecars_in_listing_of_bucket(
     client: kelvin.Client, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -166,12 +166,15 @@ final class SharedReadingCounter {
     }
   }
 
-  /** Counts all partners as equal if a sample of each variable differs only by its packings. */
+  /**
+   * Counts all partners as equal if a sample of each variable differs only by its packings or
+   * masks.
+   */
   private CompletableFuture<Void> compareRepackedValues(BitSet chunks) {
     List<String> names = variableNames.stream().limit(MAX_ESTIMATE_VARIABLE_COUNT).toList();
-    if (equalCount >= partnerCount
-        || names.stream()
-            .allMatch(name -> RepackedValues.computeTolerance(name, first, second) == 0)) {
+    boolean isRepacked =
+        names.stream().anyMatch(name -> RepackedValues.computeTolerance(name, first, second) != 0);
+    if (equalCount >= partnerCount || !(isRepacked || mayDifferByMasks())) {
       return CompletableFuture.completedFuture(null);
     }
     BitSet secondChunks = second.findIntersectingChunks(first, chunks);
@@ -193,7 +196,10 @@ final class SharedReadingCounter {
             })
         .thenRun(
             () -> {
-              if (results.stream().anyMatch(RepackedValues::hasPartner)
+              // Distinct measurements with other masks can agree in a static field and a constant.
+              if ((isRepacked
+                      ? results.stream().anyMatch(RepackedValues::hasPartner)
+                      : results.stream().allMatch(RepackedValues::hasSeveralValues))
                   && results.stream().noneMatch(RepackedValues::hasDifferentValue)) {
                 equalCount = partnerCount;
                 interiorEqualCount =
@@ -202,6 +208,16 @@ final class SharedReadingCounter {
                     results.stream().anyMatch(RepackedValues::hasSeveralValues);
               }
             });
+  }
+
+  /** A reading's hash covers all variables, so one missing value makes it differ. */
+  private boolean mayDifferByMasks() {
+    return !request.getAllowsEstimate()
+        && variableNames.size() > 1
+        && variableNames.size() <= MAX_ESTIMATE_VARIABLE_COUNT
+        && variableNames.stream()
+            .anyMatch(
+                name -> first.countMissingValues(name) > 0 || second.countMissingValues(name) > 0);
   }
 
   private CompletableFuture<Void> scanValues(

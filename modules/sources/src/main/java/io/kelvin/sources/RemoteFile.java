@@ -13,8 +13,8 @@ public interface RemoteFile extends SourceFile {
    */
   RemoteFile resolveSibling(UnaryOperator<String> renaming);
 
-  /** Returns whether the URL has a query, and so may be a request to a service. */
-  default boolean hasQuery() {
+  /** Returns whether the URL has more query than a signature, as a request to a service does. */
+  default boolean hasParameters() {
     return false;
   }
 

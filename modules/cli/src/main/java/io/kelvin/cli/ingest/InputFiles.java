@@ -62,7 +62,7 @@ public final class InputFiles {
         listing.listedFiles.add(path);
       }
     }
-    return listing.createSources(paths.toString(), explicitTileId);
+    return listing.createSources(paths.toString(), explicitTileId, "ingest it");
   }
 
   /** Lists the files that were extracted into {@code directory} from an archive. */
@@ -80,7 +80,8 @@ public final class InputFiles {
             path -> archiveLocation + "!/" + directory.relativize(path), namesGiveTimes, terminal);
     listing.addDirectory(directory);
     List<Source> members = new ArrayList<>();
-    for (Source source : listing.createSources(archiveLocation, explicitTileId)) {
+    for (Source source :
+        listing.createSources(archiveLocation, explicitTileId, "extract it and ingest it")) {
       Path path = ((LocalFile) source.getFile()).path();
       var member =
           new Source.Member(archive, archiveRevision, directory.relativize(path).toString());
@@ -97,8 +98,9 @@ public final class InputFiles {
     return Arguments.createError("there is no file of a supported format in " + location);
   }
 
-  private List<Source> createSources(String location, @Nullable String explicitTileId)
-      throws IOException {
+  /** {@code conflictAdvice} says how to ingest the second of two files with one name. */
+  private List<Source> createSources(
+      String location, @Nullable String explicitTileId, String conflictAdvice) throws IOException {
     List<Path> files = FileAliases.removeAliases(listedFiles, namesGiveTimes, labels, terminal);
     if (files.isEmpty()) {
       throw createEmptyError(location);
@@ -131,8 +133,8 @@ public final class InputFiles {
         failure =
             new KelvinException(
                 ErrorCode.CONFLICT,
-                "%s has the same tile id as %s, but other content or sidecars; ingest it with --tile-id"
-                    .formatted(labels.apply(file), labels.apply(firstFile)));
+                "%s has the same tile id as %s, but other content or sidecars; %s with --tile-id"
+                    .formatted(labels.apply(file), labels.apply(firstFile), conflictAdvice));
       }
       sources.add(new Source(entry, failure, null, null));
     }

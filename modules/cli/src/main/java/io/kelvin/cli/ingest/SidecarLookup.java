@@ -121,7 +121,7 @@ final class SidecarLookup {
             .findFirst()
             .ifPresent(sidecar -> addSidecar(kind, sidecar));
       }
-    } else if (image.hasQuery()
+    } else if (image.hasParameters()
         && !Packaging.getUncompressedName(name).matches("(?is).*\\.tiff?")) {
       addUnknownKinds(kinds, "its URL is a request to a service");
     } else {

@@ -166,7 +166,7 @@ public final class CfTilePlan implements TilePlan {
         };
   }
 
-  /** Throws if the file has arrays of measurements, and none of them is selected. */
+  /** Throws if the file has arrays of measurements, and at most their coordinates are selected. */
   private void checkAnyMeasurement(CfFile file, Container container, List<Skipped> skipped) {
     List<SourceVariable> measurements = file.findMeasurements();
     Set<String> paths = new HashSet<>();
@@ -181,12 +181,22 @@ public final class CfTilePlan implements TilePlan {
             .filter(variable -> paths.contains(variable.path()))
             .map(variable -> "%s (%s)".formatted(variable.path(), variable.reason()))
             .toList();
+    Set<String> skippedPaths = new HashSet<>();
+    skipped.forEach(variable -> skippedPaths.add(variable.path()));
+    List<SourceVariable> skippedMeasurements =
+        measurements.stream().filter(variable -> skippedPaths.contains(variable.path())).toList();
     if (!space.isEmpty()
         && !reasons.isEmpty()
         && selections.stream()
             .map(Selection::binding)
             .filter(binding -> binding.hasAnyAxis() || space.dimensions().isEmpty())
-            .noneMatch(binding -> measurements.contains(binding.variable()))) {
+            .map(Binding::variable)
+            .filter(measurements::contains)
+            .allMatch(
+                selected ->
+                    skippedMeasurements.stream()
+                        .anyMatch(
+                            variable -> VariableCatalog.listsCoordinate(variable, selected)))) {
       throw Failures.createInvalid(
           "every measurement would be skipped with %s: %s; select others with --lat, --time or --variables, or give --variables %s for a tile of only positions"
               .formatted(

@@ -402,6 +402,19 @@ class ValidReadingsTest {
     assertEquals(List.of(), getVariableNames(MemoryFile.createPoints(2).read()));
   }
 
+  /** K1281. */
+  @Test
+  void refusesSinglePositionWithOnlyScalarCoordinate() {
+    MemoryFile file =
+        MemoryFile.createPoints(1)
+            .add("/height", "", 2)
+            .add("/tas", "n=1 step=300")
+            .set("coordinates", "height");
+    assertRefused(file::read, "every measurement would be skipped", "/tas");
+    assertEquals(List.of("height"), getVariableNames(file.read("--variables", "/height")));
+    assertEquals(List.of("height", "rain"), getVariableNames(file.add("/rain", "", 1).read()));
+  }
+
   @Test
   void refusesFileWithoutValidCoordinate() {
     assertRefused(
