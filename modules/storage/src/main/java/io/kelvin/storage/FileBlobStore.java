@@ -434,11 +434,10 @@ public final class FileBlobStore implements BlobStore, AutoCloseable {
 
   /** The leader decides on deletions for the disk that the node has registered with. */
   private void checkDirectoryUnchanged() {
-    Object presentKey = readLockFileKey();
-    if (lockFileKey != null && presentKey != null && !presentKey.equals(lockFileKey)) {
+    if (lockFileKey != null && !lockFileKey.equals(readLockFileKey())) {
       throw new KelvinException(
           ErrorCode.UNAVAILABLE,
-          "another disk or directory has replaced %s since the node's start, so it deletes nothing; restart the node"
+          "the lock file of %s has been replaced or removed since the node's start, as by a mount, so it deletes nothing; restart the node"
               .formatted(directory));
     }
   }

@@ -71,8 +71,9 @@ class FileBlobStoreTest {
   }
 
   /** K1224. The renames have the effect of a mount on the path of the running node. */
-  @Test
-  void deletesNoTileOfADirectoryThatHasReplacedItsOwn() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void deletesNoTileOfADirectoryThatHasReplacedItsOwn(boolean hasLockFile) throws IOException {
     Path path = directory.resolve("data");
     Path otherPath = directory.resolve("other");
     for (Path dataPath : List.of(path, otherPath)) {
@@ -85,6 +86,9 @@ class FileBlobStoreTest {
     try (TestNode node = new TestNode(path)) {
       Files.move(path, directory.resolve("hidden"));
       Files.move(otherPath, path);
+      if (!hasLockFile) {
+        Files.delete(path.resolve(DataDirectory.LOCK_FILE_NAME));
+      }
       assertThrows(KelvinException.class, () -> node.store.delete(BLOB_KIND_TILE, key.id()));
     }
     try (TestNode node = new TestNode(path)) {
