@@ -112,14 +112,23 @@ final class LoopStateMachine<C extends MessageLite, R> extends BaseStateMachine 
       // Ratis would format the directory, which deletes the snapshot.
       throw new IOException(metadata + " is missing");
     }
-    if (Files.exists(metadata) && Files.size(metadata) == 0) {
-      // Ratis renames its temporary file even if the write has failed, as on a full disk.
+    if (isEmptyFile(metadata)) {
       // LogRecovery raises this term to the log's, and RestartGate covers the lost vote.
       LOGGER.warn("{} is empty; taking the term from the log", metadata);
       Files.writeString(
           metadata, "term=0\nvotedFor=\n", StandardOpenOption.WRITE, StandardOpenOption.SYNC);
     }
+    Path bootstrapConfiguration = metadata.resolveSibling("raft-meta.bootstrap");
+    if (isEmptyFile(bootstrapConfiguration)) {
+      // Ratis writes it again from the configured members.
+      Files.delete(bootstrapConfiguration);
+    }
     configurationCopy.recoverOriginal();
+  }
+
+  /** Ratis renames its temporary file even if the write has failed, as on a full disk. */
+  private static boolean isEmptyFile(Path file) throws IOException {
+    return Files.exists(file) && Files.size(file) == 0;
   }
 
   @Override

@@ -223,6 +223,21 @@ class DiskFaultTest {
     assertEquals(committed, group.waitForAgreement());
   }
 
+  /** K1305. Ratis writes this file at each start until the member has a configuration entry. */
+  @Test
+  void memberWithAnEmptyBootstrapFileJoins() throws IOException {
+    group.startAll();
+    commitValue();
+    group.waitForAgreement();
+    group.stopMember("c");
+    Files.delete(getPath("c", "current/raft-meta.conf"));
+    Files.delete(getPath("c", "configuration"));
+    Files.write(getPath("c", "current/raft-meta.bootstrap"), new byte[0]);
+    group.startMember("c");
+    commitValue();
+    assertEquals(committed, group.waitForAgreement());
+  }
+
   /** Damages a and b, since either can lead, while they run. */
   @ParameterizedTest
   @ValueSource(strings = {"flipped snapshot", "deleted snapshot", "flipped log"})
