@@ -33,6 +33,7 @@ class FileServer(ThreadingHTTPServer):
         self.directory, self.url = directory, f"http://{host}:{self.server_address[1]}"
         self.faults: dict[str, list[int | str]] = defaultdict(list)
         self.redirects: dict[str, str] = {}
+        self.path_encoding = "utf-8"
         self.login: str | None = None
         self.absent_status, self.absent_body = 404, b""
         self.requests: list[tuple[str, str, str | None]] = []
@@ -51,7 +52,8 @@ class _FileHandler(BaseHTTPRequestHandler):
         self.wfile.write(b"" if self.command == "HEAD" else body)
 
     def serve_file(self) -> None:
-        path, authorization = unquote(urlsplit(self.path).path), self.headers["Authorization"]
+        path = unquote(urlsplit(self.path).path, self.server.path_encoding)
+        authorization = self.headers["Authorization"]
         self.server.requests.append((self.command, path, authorization))
         if self.command == "POST":
             self.server.posted_bodies.append(json.loads(self.rfile.read(int(self.headers["Content-Length"]))))

@@ -31,8 +31,9 @@ def test_retries_and_names_failures(cluster: LocalCluster, client: kelvin.Client
 
 @pytest.mark.parametrize("encoding", ["utf-8", "latin-1"])
 def test_follows_location_with_unescaped_characters(client: kelvin.Client, server: FileServer, encoding: str) -> None:
-    """K1283. The server encodes a header as Latin-1."""
+    """K1283. The request has the bytes of the header, which the server writes as Latin-1."""
     write_granule(server.directory / "météo à midi.nc", 0)
+    server.path_encoding = encoding
     server.redirects["/latest.nc"] = "/météo à midi.nc".encode(encoding).decode("latin-1")
     client.ingest(f"location_{encoding}", f"{server.url}/latest.nc")
     assert sum_by_day(client, f"location_{encoding}") == {0: PIXEL_COUNT}

@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.ProxySelector;
 import java.net.URI;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -272,7 +271,7 @@ final class HttpStore implements AutoCloseable {
       for (int redirectCount = 0; redirectCount <= MAX_REDIRECT_COUNT; redirectCount++) {
         Reply reply = sendOnce(method, target);
         int status = reply.response().getCode();
-        Optional<String> next = reply.findHeader("Location").map(HttpStore::decodeLocation);
+        Optional<String> next = reply.findHeader("Location").map(Urls::escapeHeaderBytes);
         boolean isLast = next.isEmpty() || !List.of(301, 302, 303, 307, 308).contains(status);
         if (!addresses.contains(target) && isAddress(target, isLast, addresses.getLast())) {
           addresses.add(target);
@@ -398,13 +397,6 @@ final class HttpStore implements AutoCloseable {
     return (isLast || hasImageName)
         && !(Urls.isSigned(target)
             && getDirectoryAndName(target).equals(getDirectoryAndName(previous)));
-  }
-
-  /** The client decodes a header as Latin-1, but servers also send unescaped UTF-8. */
-  private static String decodeLocation(String header) {
-    String decoded =
-        new String(header.getBytes(StandardCharsets.ISO_8859_1), StandardCharsets.UTF_8);
-    return decoded.contains("\uFFFD") ? header : decoded;
   }
 
   private static String getDirectoryAndName(URI uri) {

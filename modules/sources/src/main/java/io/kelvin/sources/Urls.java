@@ -19,6 +19,8 @@ public final class Urls {
   private static final Pattern ILLEGAL_CHARACTER =
       Pattern.compile("[^\\p{Graph}]|[\"<>\\\\^`{|}]|%(?!\\p{XDigit}{2})");
 
+  private static final Pattern NON_ASCII_CHARACTER = Pattern.compile("\\P{ASCII}");
+
   /** S3 has neither a user nor a port. */
   private static final Pattern VALID_AUTHORITY =
       Pattern.compile(
@@ -101,6 +103,13 @@ public final class Urls {
     } catch (URISyntaxException failure) {
       throw createInvalidError(failure.getReason());
     }
+  }
+
+  /** Percent-encodes the bytes above 127 of a header, which has one character for each byte. */
+  static String escapeHeaderBytes(String header) {
+    return NON_ASCII_CHARACTER
+        .matcher(header)
+        .replaceAll(match -> URLEncoder.encode(match.group(), StandardCharsets.ISO_8859_1));
   }
 
   /** Omits the URL, since an unescaped delimiter in a password hides where that ends. */
