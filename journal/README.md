@@ -175,6 +175,7 @@ One file per design decision, with every option, its numbers and the wrong guess
 - [Earlier benchmark runs](benchmark-history.md)
 - [The first complete version against release 0.2.0](first-version.md)
 - [One queue for CI](ci-queue.md)
+- [A second check of changed tests](changed-tests.md)
 - [Eight older reproduction scripts that no longer ran](older-scripts.md)
 - [The roofline of the archive day](day-roofline.md)
 - [Merging the engine of 846ce79](engine-merge.md)

@@ -325,15 +325,16 @@ class ListingsTest implements SourceListener {
 
   @ParameterizedTest
   @CsvSource({
-    "red nir,  '[2.0, 3.0]',   false",
-    "nir red,  '[3.0, 2.0]',   false",
-    "nir,      '[3.0]',        false",
-    "NIR b4,   '[3.0, 2.0]',   false",
-    "B4 B8,    '[2.0, null]',  true",
-    "nir blue, '[3.0, null]',  true",
-    "red nir qa, '[2.0, 3.0, null]', true",
+    "red nir,    '[2.0, 3.0]',       []",
+    "nir red,    '[3.0, 2.0]',       []",
+    "nir,        '[3.0]',            []",
+    "NIR b4,     '[3.0, 2.0]',       []",
+    "B4 B8,      '[2.0, null]',      [1]",
+    "nir blue,   '[3.0, null]',      [1]",
+    "red nir qa, '[2.0, 3.0, null]', [2]",
   })
-  void assignsScalesOfCollectionByBandName(String names, String expectedScales, boolean isUnknown) {
+  void assignsScalesOfCollectionByBandName(
+      String names, String expectedScales, String expectedUnmatchedIndexes) {
     String bands = "'bands': [{'name': '" + names.replace(" ", "'}, {'name': '") + "'}]";
     server.setText(
         "/item", formatItem("a", bands, "", "{'rel': 'collection', 'href': 'collection'}"));
@@ -348,9 +349,13 @@ class ListingsTest implements SourceListener {
         expectedScales,
         getAsset().bands().stream().map(SourceEntry.Band::scale).toList().toString());
     assertEquals(
-        isUnknown,
+        expectedUnmatchedIndexes,
         getAsset().unmatchedBands().stream()
-            .anyMatch(unmatched -> unmatched.startIndex() < getAsset().bands().size()));
+            .filter(SourceEntry.UnmatchedBands::mayHaveOtherScaling)
+            .map(SourceEntry.UnmatchedBands::startIndex)
+            .filter(index -> index < getAsset().bands().size())
+            .toList()
+            .toString());
   }
 
   @Test

@@ -47,7 +47,7 @@ class ReadQueueTest {
     while (!events.isEmpty()) {
       int previousCount = totalStepCount;
       events.remove().run();
-      assertTrue(totalStepCount - previousCount <= ReadQueue.MAX_FIRST_STEP_COUNT);
+      assertTrue(totalStepCount - previousCount <= 4);
     }
     assertEquals(1_000, endedNames.size());
   }

@@ -202,6 +202,7 @@ class StatedPackingTest {
         new Statements(Statements.Origin.STAC, TIME, List.of(), "HTTP status 403", List.of());
     Path path = createImage("plain", "");
     assertRefused(() -> readValue(path, statements, Layout.EMPTY), "HTTP status 403");
+    assertRefused(() -> readValue(path, statements, createLayout("--scale", "1")), "give --fill");
     assertEquals(7, readValue(path, statements, createLayout("--scale", "1", "--fill", "nan")));
   }
 
@@ -229,6 +230,7 @@ class StatedPackingTest {
     var statements =
         new Statements(Statements.Origin.STAC, TIME, List.of(), "HTTP status 403", List.of());
     Path path = createImage("fractional", "");
+    assertRefused(() -> readValue(path, statements, Layout.EMPTY), "give --fill");
     Layout flags = createLayout("--fill", "nan");
     assertEquals(7.5, readValue(path, statements, flags));
     assertWarning(path, createRequest(statements, flags), "HTTP status 403");

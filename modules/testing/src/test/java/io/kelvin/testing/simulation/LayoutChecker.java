@@ -6,8 +6,10 @@ import io.kelvin.fakes.FakeNetwork;
 import io.kelvin.format.TileIndex;
 import io.kelvin.protocol.BlobMethods;
 import io.kelvin.protocol.proto.BlobFileKind;
+import io.kelvin.protocol.proto.BlobKind;
 import io.kelvin.protocol.proto.Command;
 import io.kelvin.protocol.proto.CommandResult;
+import io.kelvin.protocol.proto.DeleteBlobsRequest;
 import io.kelvin.protocol.proto.QueryPhase;
 import io.kelvin.protocol.proto.QueryRecord;
 import io.kelvin.protocol.proto.SegmentRecord;
@@ -49,6 +51,9 @@ final class LayoutChecker implements FakeNetwork.Observer {
   /** The chunks of each segment, by the version of their tile. */
   private final Map<Long, Map<Long, List<Chunk>>> segmentsByBlobId = new HashMap<>();
 
+  /** The blob ids of the inputs that were released without a replica or a redundant successor. */
+  private final Set<Long> lostInputIds = new HashSet<>();
+
   LayoutChecker(
       SimulatedCluster cluster,
       Faults faults,
@@ -85,6 +90,16 @@ final class LayoutChecker implements FakeNetwork.Observer {
                     .anyMatch(version -> findTile(version).isEmpty()))
         .map(file -> file.getTileId() + " still has readings of a purged tile")
         .findFirst();
+  }
+
+  @Override
+  public void onRequest(FakeNetwork.Call call) {
+    if (call.request() instanceof DeleteBlobsRequest request
+        && request.getKind() == BlobKind.BLOB_KIND_TILE) {
+      request.getIdsList().stream()
+          .filter(lostInputIds::contains)
+          .forEach(this::checkLostInputDeletion);
+    }
   }
 
   @Override
@@ -204,9 +219,48 @@ final class LayoutChecker implements FakeNetwork.Observer {
 
   /**
    * Each retained chunk of a released file must be in a remaining file that is redundant, unless
-   * its tile has ended and the file has no replica that the release could delete.
+   * its tile has ended and the file has no replica that the release could delete. {@link
+   * #onRequest} then checks the deletion of any copy instead.
    */
   private void checkReleasedChunks(List<TileRecord> releasedFiles) {
+    Map<Long, Set<Chunk>> keptChunks = findRedundantChunks();
+    for (TileRecord file : releasedFiles) {
+      for (TileRecord tile : listUncoveredTiles(file.getBlobId(), keptChunks)) {
+        if (file.getReplicaNodeNumbersCount() == 0 && tile.getEndVersion() != 0) {
+          lostInputIds.add(file.getBlobId());
+        } else {
+          cluster.reportFailure(
+              "P2: blob %x is released without verified copies of version %d"
+                  .formatted(file.getBlobId(), tile.getVersion()));
+        }
+      }
+    }
+  }
+
+  private void checkLostInputDeletion(long blobId) {
+    if (findIntactCopy(copyDisks(), SimulatedCluster.getKey(blobId)).isEmpty()) {
+      return;
+    }
+    for (TileRecord tile : listUncoveredTiles(blobId, findRedundantChunks())) {
+      cluster.reportFailure(
+          "P2: blob %x is deleted without verified copies of version %d"
+              .formatted(blobId, tile.getVersion()));
+    }
+  }
+
+  /**
+   * Returns the retained tiles that have a chunk in {@code blobId} and not in {@code keptChunks}.
+   */
+  private List<TileRecord> listUncoveredTiles(long blobId, Map<Long, Set<Chunk>> keptChunks) {
+    return getContents(blobId).entrySet().stream()
+        .filter(
+            entry ->
+                !keptChunks.getOrDefault(entry.getKey(), Set.of()).containsAll(entry.getValue()))
+        .flatMap(entry -> findTile(entry.getKey()).stream())
+        .toList();
+  }
+
+  private Map<Long, Set<Chunk>> findRedundantChunks() {
     Map<Long, Set<Chunk>> keptChunks = new HashMap<>();
     cluster.getRetainedTiles().stream()
         .map(TileRecord::getBlobId)
@@ -219,21 +273,7 @@ final class LayoutChecker implements FakeNetwork.Observer {
                             keptChunks
                                 .computeIfAbsent(version, _ -> new HashSet<>())
                                 .addAll(chunks)));
-    for (TileRecord file : releasedFiles) {
-      boolean isLost = file.getReplicaNodeNumbersCount() == 0;
-      getContents(file.getBlobId())
-          .forEach(
-              (version, chunks) -> {
-                if (findTile(version)
-                        .filter(tile -> !isLost || tile.getEndVersion() == 0)
-                        .isPresent()
-                    && !keptChunks.getOrDefault(version, Set.of()).containsAll(chunks)) {
-                  cluster.reportFailure(
-                      "P2: blob %x is released without verified copies of version %d"
-                          .formatted(file.getBlobId(), version));
-                }
-              });
-    }
+    return keptChunks;
   }
 
   private Map<Long, List<Chunk>> getContents(long blobId) {

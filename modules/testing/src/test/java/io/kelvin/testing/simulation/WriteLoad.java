@@ -7,6 +7,7 @@ import io.kelvin.core.KelvinException;
 import io.kelvin.fakes.PayloadTracker;
 import io.kelvin.format.TileFormat;
 import io.kelvin.format.TileIndex;
+import io.kelvin.protocol.FeatureLevels;
 import io.kelvin.protocol.proto.BlobFileKind;
 import io.kelvin.protocol.proto.Command;
 import io.kelvin.protocol.proto.CommandResult;
@@ -299,7 +300,8 @@ final class WriteLoad {
   private void trackSwaps(Command command, CommandResult result) {
     if (command.hasSwapFiles()) {
       swapVersions.add(result.getLayoutVersion());
-    } else if (command.hasMoveTiles() || command.hasExpire()) {
+    } else if (cluster.catalog.getFeatureLevel() >= FeatureLevels.TILE_MOVES
+        && (command.hasMoveTiles() || (command.hasExpire() && result.getPurgedTilesCount() > 0))) {
       // From feature level 6 on, a move and a purge that retires a segment start a layout too.
       long layoutVersion = cluster.catalog.getFileLayout(TestQuery.DATASET).getVersion();
       if (layoutVersion > 0) {
