@@ -132,6 +132,7 @@ public final class FileBlobStore implements BlobStore, AutoCloseable {
 
   /** {@code extraBytes} are available besides the free ones. */
   private Draft createDraft(long length, long reserveBytes, long extraBytes) {
+    checkDirectoryUnchanged();
     synchronized (draftBytes) {
       long freeBytes = Math.max(0, getFreeBytes() - reserveBytes) + extraBytes;
       if (length > freeBytes) {
@@ -332,6 +333,7 @@ public final class FileBlobStore implements BlobStore, AutoCloseable {
     try {
       for (; index < Shard.COUNT && keys.size() < PAGE_SIZE; index++) {
         getShards(kind).get(index).list(keys);
+        checkDirectoryUnchanged();
       }
     } catch (IOException failure) {
       throw convert("list blobs", failure);
@@ -395,6 +397,7 @@ public final class FileBlobStore implements BlobStore, AutoCloseable {
 
   @Override
   public void probeWritesAndListings() {
+    checkDirectoryUnchanged();
     try {
       for (Shard shard : tileShards) {
         shard.probeListing();
@@ -432,12 +435,12 @@ public final class FileBlobStore implements BlobStore, AutoCloseable {
     cache.clear();
   }
 
-  /** The leader decides on deletions for the disk that the node has registered with. */
+  /** The leader attributes listings, replicas and deletions to the disk of the registration. */
   private void checkDirectoryUnchanged() {
     if (lockFileKey != null && !lockFileKey.equals(readLockFileKey())) {
       throw new KelvinException(
           ErrorCode.UNAVAILABLE,
-          "the lock file of %s has been replaced or removed since the node's start, as by a mount, so it deletes nothing; restart the node"
+          "the lock file of %s has been replaced or removed since the node's start, as by a mount or an unmount, so it lists, writes and deletes nothing; restart the node"
               .formatted(directory));
     }
   }

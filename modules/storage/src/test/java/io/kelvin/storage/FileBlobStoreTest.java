@@ -98,6 +98,26 @@ class FileBlobStoreTest {
     }
   }
 
+  /** K1306. The leader would take the listing of a bare mount point as that of the disk. */
+  @Test
+  void directoryThatHasReplacedItsOwnIsNeitherListedNorWritten() throws IOException {
+    Path path = Files.createDirectory(directory.resolve("data"));
+    Files.createFile(path.resolve(DataDirectory.LOCK_FILE_NAME));
+    try (TestNode node = new TestNode(path)) {
+      BlobKey key = add(node.store, 1);
+      Path diskPath = Files.move(path, directory.resolve("disk"));
+      Files.createDirectories(path.resolve("drafts"));
+      assertThrows(KelvinException.class, () -> node.store.list(BLOB_KIND_TILE, 0));
+      assertThrows(KelvinException.class, () -> node.store.createDraft(1));
+      assertThrows(KelvinException.class, node.store::probeWritesAndListings);
+
+      Files.move(path, directory.resolve("mount point"));
+      Files.move(diskPath, path);
+      assertEquals(List.of(key), node.store.list(BLOB_KIND_TILE, 0).keys());
+      node.store.probeWritesAndListings();
+    }
+  }
+
   @Test
   void startKeepsAUsersFilesInADirectoryOfTheSameName() throws IOException {
     Path paper = Files.createDirectories(directory.resolve("drafts/draft-1")).resolve("main.tex");
