@@ -326,9 +326,11 @@ class SegmentAdoptionTest {
     long rewrittenId = writeSegment(tiles.subList(0, 2), 0, 1, 2, 3);
     submitSwap(List.of(segmentId), rewrittenId);
     cluster.loop.runFor(TestCluster.UPLOAD_TIMEOUT_MILLIS - 5_000);
-    assertTrue(cluster.catalog.findTile(segmentId).isEmpty());
+    // K1307: the space budget of compaction counts the inputs of unreleased swaps.
+    assertEquals(1, cluster.catalog.listUnreleasedSwaps(TestCluster.DATASET).size());
     cluster.storageNodes.forEach(node -> assertTrue(node.tiles.contains(segmentId)));
     cluster.loop.runFor(COLLECTION_MILLIS);
+    assertTrue(cluster.catalog.findTile(segmentId).isEmpty());
     assertEquals(Set.of(rewrittenId), cluster.getStoredBlobIds());
   }
 

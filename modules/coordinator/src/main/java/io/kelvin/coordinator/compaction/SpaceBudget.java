@@ -104,7 +104,7 @@ final class SpaceBudget {
     return Optional.of(
         runningBytes > 0
             ? "another compaction is running"
-            : "the previous batch's inputs are kept for running queries, the catalog's backup, a maintenance, or the repair or verification of its segments");
+            : "the previous batch's inputs are kept for running queries, the catalog's backup, a maintenance, the delay after enable-collection, or the repair or verification of its segments");
   }
 
   void addRunningBytes(long byteCount) {
