@@ -1,5 +1,6 @@
 """Duplicates by granule identity and coinciding readings, and the tiles that only resemble them."""
 
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Any
 
@@ -338,12 +339,106 @@ def test_masked_measurements_with_a_common_variable_are_accepted(archive: Archiv
     archive.ingest_tiles({"second": second})
 
 
-@pytest.mark.xfail(raises=pytest.fail.Exception, reason="K1285: exchanged bands look like other measurements")
+def create_bands(hours: range, order: Iterable[int]) -> xr.Dataset:
+    """Bands whose values depend only on the position, the time and their element of `order`."""
+    sst = create_series(hours).sst
+    return xr.Dataset({f"band_{index + 1}": np.sin((band + 1) * sst) for index, band in enumerate(order)})
+
+
+def mask_band(bands: xr.Dataset, name: str, min_lat: float = 10) -> xr.Dataset:
+    return bands.assign({name: bands[name].where(bands.lat > min_lat)})
+
+
+def pack_bands(bands: xr.Dataset, step: float) -> xr.Dataset:
+    for band in bands.data_vars.values():
+        band.encoding = {"dtype": "int16", "scale_factor": step, "_FillValue": -32768}
+    return bands
+
+
+def add_rain(bands: xr.Dataset) -> xr.Dataset:
+    """Add a variable that is 0 at hour 24."""
+    return bands.assign(rain=abs(bands.band_1.fillna(1)) * (bands.time != TIME + np.timedelta64(24, "h")))
+
+
+EARLY, LATE = range(25), range(24, 70)
+OTHER_REPRESENTATIONS = {
+    "exchanged": (create_bands(EARLY, [0, 1]), create_bands(LATE, [1, 0])),
+    "reversed": (create_bands(EARLY, range(40)), create_bands(LATE, reversed(range(40)))),
+    "exchanged_and_masked": (create_bands(EARLY, [0, 1, 2]), mask_band(create_bands(LATE, [1, 2, 0]), "band_1")),
+    "exchanged_and_repacked": (
+        pack_bands(create_bands(EARLY, [0, 1]), 1e-4),
+        pack_bands(create_bands(LATE, [1, 0]), 1.3e-4),
+    ),
+    "many_variables": (create_bands(EARLY, range(12)), mask_band(create_bands(LATE, range(12)), "band_9")),
+    "dry_variable": (add_rain(create_bands(EARLY, [0, 1])), mask_band(add_rain(create_bands(LATE, [0, 1])), "band_2")),
+    "masked_dry_variable": (add_rain(create_bands(EARLY, [0])), mask_band(add_rain(create_bands(LATE, [0])), "rain")),
+    "missing_in_second": (create_bands(EARLY, [0, 1]), mask_band(create_bands(LATE, [0, 1]), "band_2", 90)),
+    "missing_in_first": (mask_band(create_bands(EARLY, [0, 1]), "band_2", 90), create_bands(LATE, [0, 1])),
+}
+
+
 @pytest.mark.filterwarnings("ignore:.*readings too")
-def test_overlap_with_exchanged_bands_is_a_conflict(archive: Archive) -> None:
-    first, second = (create_two_variables(hours) for hours in (range(25), range(24, 70)))
-    archive.ingest_tiles({"first": first.rename(sst="band_1", wind="band_2")})
-    archive.assert_conflict({"second": second.rename(sst="band_2", wind="band_1")}, "same readings")
+@pytest.mark.parametrize("kind", OTHER_REPRESENTATIONS)
+def test_overlap_with_other_band_order_or_masks_is_a_conflict(archive: Archive, kind: str) -> None:
+    """K1285."""
+    first, second = OTHER_REPRESENTATIONS[kind]
+    archive.ingest_tiles({"first": first})
+    archive.assert_conflict({"second": second}, "remove the 1200 readings")
+
+
+def add_elevation(bands: xr.Dataset) -> xr.Dataset:
+    """Add a static field that has the time dimension, so that it is compared."""
+    return bands.assign(elevation=xr.zeros_like(bands.band_1) + bands.lat * bands.lon)
+
+
+def create_classes(hours: range) -> xr.Dataset:
+    """The fractions of two classes, of which the first covers everything at the first hour only."""
+    sst = create_series(hours).sst
+    fraction = xr.zeros_like(sst) + (sst.time == sst.time[0])
+    return xr.Dataset({"band_1": fraction, "band_2": 1 - fraction})
+
+
+OTHER_MEASUREMENTS = {
+    "exchanged_constants": (add_elevation(create_classes(EARLY)), add_elevation(create_classes(LATE))),
+    "one_other_band": (create_bands(EARLY, [0, 1, 2]), create_bands(LATE, [1, 0, 3])),
+    "repeated_band": (create_bands(EARLY, [0, 1]), create_bands(LATE, [0, 0])),
+    "last_of_many": (create_bands(EARLY, range(12)), mask_band(create_bands(LATE, [*range(11), 12]), "band_1")),
+    "static_field": (
+        add_elevation(create_bands(EARLY, [0])),
+        mask_band(add_elevation(create_bands(LATE, [1])), "band_1"),
+    ),
+    "only_static_field": (
+        add_elevation(create_bands(EARLY, [0])),
+        mask_band(add_elevation(create_bands(LATE, [1])), "band_1", 90),
+    ),
+    "complementary_classes": (
+        (create_bands(EARLY, [0]) > 0).astype("f4").assign(band_2=lambda bands: 1 - bands.band_1),
+        (create_bands(LATE, [6]) > 0).astype("f4").assign(band_2=lambda bands: 1 - bands.band_1),
+    ),
+}
+
+
+@pytest.mark.parametrize("kind", OTHER_MEASUREMENTS)
+def test_other_measurements_with_common_bands_are_accepted(archive: Archive, kind: str) -> None:
+    first, second = OTHER_MEASUREMENTS[kind]
+    archive.ingest_tiles({"first": first})
+    with pytest.warns(UserWarning, match="readings too"):
+        archive.ingest_tiles({"second": second})
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, reason="K1285: two sensors with a common field have these values")
+@pytest.mark.filterwarnings("ignore:.*readings too")
+@pytest.mark.parametrize("kind", ["disjoint_masks", "single_time"])
+def test_overlap_without_common_values_of_one_variable_is_a_conflict(archive: Archive, kind: str) -> None:
+    if kind == "disjoint_masks":
+        first, second = create_bands(EARLY, [0, 1]), mask_band(create_bands(LATE, [0, 1]), "band_2")
+        first["band_2"] = first.band_2.where(first.lat <= 10)
+    else:
+        scene = create_bands(range(1), [0, 1])
+        first, second = scene.isel(lon=slice(0, 22)), scene.isel(lon=slice(20, 40))
+        second["band_2"] = second.band_2.where(second.lon > 11)
+    archive.ingest_tiles({"first": first})
+    archive.assert_conflict({"second": second}, "same readings")
 
 
 def test_one_of_two_concurrent_days_with_a_common_midnight_commits(archive: Archive) -> None:

@@ -4,8 +4,11 @@ import io.kelvin.core.PositionSample;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -112,6 +115,20 @@ final class ReadingSample {
   /** Returns the sampled readings that have a partner with their values. */
   Stream<Reading> streamEqualReadings() {
     return index == null ? Stream.empty() : index.equalPartners().streamMatchedReadings();
+  }
+
+  /** Returns up to {@code maxCount} evenly spaced readings whose partners all have other values. */
+  List<Reading> selectDifferentReadings(int maxCount) {
+    if (index == null) {
+      return List.of();
+    }
+    Set<Reading> equalReadings = streamEqualReadings().collect(Collectors.toSet());
+    List<Reading> different =
+        index.partners().streamMatchedReadings().filter(it -> !equalReadings.contains(it)).toList();
+    int count = Math.min(maxCount, different.size());
+    return IntStream.range(0, count)
+        .mapToObj(i -> different.get(i * different.size() / count))
+        .toList();
   }
 
   /**

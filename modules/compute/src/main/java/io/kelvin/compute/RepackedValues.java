@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Compares one variable of two tiles within the rounding of their packings. Files that were packed
@@ -13,6 +14,16 @@ import java.util.List;
  * The first tile's readings are added, then it is sealed, and the second's are probed.
  */
 final class RepackedValues {
+  /** What the sample shows of the readings that both tiles have. */
+  record Summary(
+      VariablePair pair,
+      boolean isRepacked,
+      boolean hasPartner,
+      boolean hasSeveralValues,
+      boolean hasInteriorValue,
+      boolean hasFirstOnlyValue,
+      boolean hasSecondOnlyValue) {}
+
   /** Bounds the work of a probe where many readings have one latitude. */
   private static final int SAMPLE_LENGTH = 1024;
 
@@ -25,33 +36,44 @@ final class RepackedValues {
   private static final Comparator<Reading> SEARCH_ORDER =
       Comparator.comparingDouble(Reading::timeMillis).thenComparingDouble(Reading::lat);
 
+  private final VariablePair pair;
   private final double toleranceDegrees;
   private final double tolerance;
   private final double min;
   private final double max;
   private final ReadingSample sample = new ReadingSample(0, SAMPLE_LENGTH);
+  private final ReadingSample missingSample = new ReadingSample(0, SAMPLE_LENGTH);
   private final CoordinateFilter filter =
       new CoordinateFilter(CoordinateFilter.ALL_COORDINATE_COUNT, SAMPLE_LENGTH);
   private final BitSet matchedIndices = new BitSet();
   private final BitSet closeIndices = new BitSet();
+
+  /** The sampled readings with a partner whose value is present, and with one whose is missing. */
+  private final BitSet validPartnerIndices = new BitSet();
+
+  private final BitSet missingPartnerIndices = new BitSet();
   private List<Reading> readings = List.of();
 
-  RepackedValues(String name, TileOutline first, TileOutline second, double toleranceDegrees) {
+  RepackedValues(
+      VariablePair pair, TileOutline first, TileOutline second, double toleranceDegrees) {
     this.toleranceDegrees = toleranceDegrees;
-    tolerance = computeTolerance(name, first, second);
-    min = Math.min(first.getStats(name).min(), second.getStats(name).min());
-    max = Math.max(first.getStats(name).max(), second.getStats(name).max());
+    this.pair = pair;
+    tolerance = computeTolerance(pair, first, second);
+    min =
+        Math.min(first.getStats(pair.firstName()).min(), second.getStats(pair.secondName()).min());
+    max =
+        Math.max(first.getStats(pair.firstName()).max(), second.getStats(pair.secondName()).max());
   }
 
   /** Returns 0 if the tiles pack the variable alike, or too coarsely to show a repetition. */
-  static double computeTolerance(String name, TileOutline first, TileOutline second) {
-    if (first.getRange(name) < 0 || second.getRange(name) < 0) {
+  static double computeTolerance(VariablePair pair, TileOutline first, TileOutline second) {
+    if (first.getRange(pair.firstName()) < 0 || second.getRange(pair.secondName()) < 0) {
       return 0;
     }
-    VariableStats firstStats = first.getStats(name);
-    VariableStats secondStats = second.getStats(name);
-    double firstStep = getPackingStep(name, first);
-    double secondStep = getPackingStep(name, second);
+    VariableStats firstStats = first.getStats(pair.firstName());
+    VariableStats secondStats = second.getStats(pair.secondName());
+    double firstStep = getPackingStep(pair.firstName(), first);
+    double secondStep = getPackingStep(pair.secondName(), second);
     if ((float) firstStep == (float) secondStep
         && (firstStep == 0
             || Math.abs(Math.IEEEremainder((firstStats.min() - secondStats.min()) / firstStep, 1))
@@ -65,6 +87,11 @@ final class RepackedValues {
     return tolerance <= MAX_TOLERANCE_PER_RANGE * (max - min) ? tolerance : 0;
   }
 
+  /** A copy may store the values as float32. */
+  static boolean areClose(double first, double second, double tolerance) {
+    return (float) first == (float) second || Math.abs(first - second) <= tolerance;
+  }
+
   private static double getPackingStep(String name, TileOutline outline) {
     return outline.index().findView(0).getPackingStep(outline.index().getColumnIndex(name));
   }
@@ -73,16 +100,21 @@ final class RepackedValues {
   void addReading(double lat, double lon, double timeMillis, boolean isValid, long valueBits) {
     if (isValid) {
       sample.addReading(lat, lon, timeMillis, valueBits);
+    } else {
+      missingSample.addReading(lat, lon, timeMillis, Double.doubleToRawLongBits(Double.NaN));
     }
   }
 
   void seal() {
-    readings = sample.getReadings().stream().sorted(SEARCH_ORDER).toList();
+    readings =
+        Stream.concat(sample.getReadings().stream(), missingSample.getReadings().stream())
+            .sorted(SEARCH_ORDER)
+            .toList();
     readings.forEach(it -> filter.addReading(it.lat(), it.lon(), it.timeMillis()));
   }
 
   void probeReading(double lat, double lon, double timeMillis, boolean isValid, long valueBits) {
-    if (!isValid || !filter.mayContain(lat, lon, timeMillis)) {
+    if (!filter.mayContain(lat, lon, timeMillis)) {
       return;
     }
     double value = Double.longBitsToDouble(valueBits);
@@ -92,10 +124,12 @@ final class RepackedValues {
             && readings.get(index).lat() <= lat + 2 * toleranceDegrees;
         index++) {
       if (readings.get(index).hasPosition(lat, lon, toleranceDegrees)) {
-        matchedIndices.set(index);
-        if ((float) getValue(index) == (float) value
-            || Math.abs(getValue(index) - value) <= tolerance) {
-          closeIndices.set(index);
+        (isValid ? validPartnerIndices : missingPartnerIndices).set(index);
+        if (isValid && !Double.isNaN(getValue(index))) {
+          matchedIndices.set(index);
+          if (areClose(getValue(index), value, tolerance)) {
+            closeIndices.set(index);
+          }
         }
       }
     }
@@ -119,8 +153,17 @@ final class RepackedValues {
     return Double.longBitsToDouble(readings.get(index).valueHash());
   }
 
-  boolean hasPartner() {
-    return !matchedIndices.isEmpty();
+  Summary summarize() {
+    return new Summary(
+        pair,
+        tolerance != 0,
+        !matchedIndices.isEmpty(),
+        hasSeveralValues(),
+        hasInteriorValue(),
+        missingPartnerIndices.stream()
+            .anyMatch(index -> !Double.isNaN(getValue(index)) && !validPartnerIndices.get(index)),
+        validPartnerIndices.stream()
+            .anyMatch(index -> Double.isNaN(getValue(index)) && !missingPartnerIndices.get(index)));
   }
 
   /** Returns whether a sampled reading has partners, and none with nearly its value. */
@@ -129,14 +172,14 @@ final class RepackedValues {
   }
 
   /** Returns whether the common values differ from each other by more than their rounding. */
-  boolean hasSeveralValues() {
+  private boolean hasSeveralValues() {
     DoubleSummaryStatistics values =
         closeIndices.stream().mapToDouble(this::getValue).summaryStatistics();
     return values.getMax() - values.getMin() > 2 * tolerance;
   }
 
   /** Returns whether a common value is neither the minimum nor the maximum of both tiles. */
-  boolean hasInteriorValue() {
+  private boolean hasInteriorValue() {
     return closeIndices.stream()
         .mapToDouble(this::getValue)
         .anyMatch(value -> value > min + tolerance && value < max - tolerance);

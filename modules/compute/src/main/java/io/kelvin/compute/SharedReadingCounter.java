@@ -1,12 +1,10 @@
 package io.kelvin.compute;
 
 import io.kelvin.compute.ReadingSample.Reading;
-import io.kelvin.compute.ReadingScanner.Projection;
-import io.kelvin.core.Bounds;
+import io.kelvin.compute.RepackedValues.Summary;
 import io.kelvin.core.VariableStats;
 import io.kelvin.protocol.proto.CompareTilesRequest;
 import io.kelvin.protocol.proto.TileComparison;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -33,8 +31,7 @@ final class SharedReadingCounter {
   private final StoredTileReader secondReader;
   private final TileOutline first;
   private final TileOutline second;
-  private final DecodedChunk buffer;
-  private final long prefetchBytes;
+  private final IntersectionScanner scanner;
   private final List<String> variableNames;
   private final double toleranceDegrees;
 
@@ -46,6 +43,11 @@ final class SharedReadingCounter {
   private long interiorEqualCount;
   private double chanceEqualCount;
   private boolean hasSeveralRepackedValues;
+
+  /** Readings that differ from their partners, from the block with the most such readings. */
+  private List<Reading> probes = List.of();
+
+  private long maxBlockDifferentCount;
 
   /** The first reading of the first tile within the bounds of the second. */
   private @Nullable Reading anchor;
@@ -62,8 +64,7 @@ final class SharedReadingCounter {
     this.request = request;
     this.firstReader = firstReader;
     this.secondReader = secondReader;
-    this.buffer = buffer;
-    this.prefetchBytes = prefetchBytes;
+    scanner = new IntersectionScanner(buffer, prefetchBytes);
     first = firstReader.getOutline();
     second = secondReader.getOutline();
     variableNames = listVariableNames(request, first, second);
@@ -111,7 +112,7 @@ final class SharedReadingCounter {
     int maxReadingCount = request.getAllowsEstimate() ? Integer.MAX_VALUE : MAX_BLOCK_READING_COUNT;
     return AsyncLoop.runInOrder(first.splitChunks(chunks, maxReadingCount), this::joinBlock)
         .thenCompose(_ -> findAnchorInSecond())
-        .thenCompose(_ -> compareRepackedValues(chunks))
+        .thenCompose(_ -> compareVariables(chunks))
         .thenApply(_ -> createResult());
   }
 
@@ -158,6 +159,12 @@ final class SharedReadingCounter {
         equalValueHashes.add(reading.valueHash());
       }
     }
+    long differentCount =
+        sample.estimatePartnerCount() - sample.extrapolateCount(equalReadings.size());
+    if (differentCount > maxBlockDifferentCount) {
+      maxBlockDifferentCount = differentCount;
+      probes = sample.selectDifferentReadings(VariableMatcher.MAX_PROBE_COUNT);
+    }
     partnerCount += sample.estimatePartnerCount();
     equalCount += sample.extrapolateCount(equalReadings.size());
     interiorEqualCount += sample.extrapolateCount(interiorCount);
@@ -166,69 +173,22 @@ final class SharedReadingCounter {
     }
   }
 
-  /**
-   * Counts all partners as equal if a sample of each variable differs only by its packings or
-   * masks.
-   */
-  private CompletableFuture<Void> compareRepackedValues(BitSet chunks) {
-    List<String> names = variableNames.stream().limit(MAX_ESTIMATE_VARIABLE_COUNT).toList();
-    boolean isRepacked =
-        names.stream().anyMatch(name -> RepackedValues.computeTolerance(name, first, second) != 0);
-    if (equalCount >= partnerCount || !(isRepacked || mayDifferByMasks())) {
+  /** Counts all partners as equal if their hashes differ only by the tiles' representations. */
+  private CompletableFuture<Void> compareVariables(BitSet chunks) {
+    if (probes.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
-    BitSet secondChunks = second.findIntersectingChunks(first, chunks);
-    List<RepackedValues> results = new ArrayList<>();
-    return AsyncLoop.runInOrder(
-            names,
-            name -> {
-              if (results.stream().anyMatch(RepackedValues::hasDifferentValue)) {
-                return CompletableFuture.completedFuture(null);
-              }
-              RepackedValues values = new RepackedValues(name, first, second, toleranceDegrees);
-              results.add(values);
-              return scanValues(firstReader, chunks, second, name, values::addReading)
-                  .thenRun(values::seal)
-                  .thenCompose(
-                      _ ->
-                          scanValues(
-                              secondReader, secondChunks, first, name, values::probeReading));
-            })
-        .thenRun(
-            () -> {
-              // Distinct measurements with other masks can agree in a static field and a constant.
-              if ((isRepacked
-                      ? results.stream().anyMatch(RepackedValues::hasPartner)
-                      : results.stream().allMatch(RepackedValues::hasSeveralValues))
-                  && results.stream().noneMatch(RepackedValues::hasDifferentValue)) {
+    return new VariableComparer(firstReader, secondReader, scanner, probes, toleranceDegrees)
+        .findRepeatedVariables(variableNames, chunks, request.getAllowsEstimate())
+        .thenAccept(
+            summaries -> {
+              if (!summaries.isEmpty()) {
                 equalCount = partnerCount;
                 interiorEqualCount =
-                    results.stream().anyMatch(RepackedValues::hasInteriorValue) ? partnerCount : 0;
-                hasSeveralRepackedValues =
-                    results.stream().anyMatch(RepackedValues::hasSeveralValues);
+                    summaries.stream().anyMatch(Summary::hasInteriorValue) ? partnerCount : 0;
+                hasSeveralRepackedValues = summaries.stream().anyMatch(Summary::hasSeveralValues);
               }
             });
-  }
-
-  /** A reading's hash covers all variables, so one missing value makes it differ. */
-  private boolean mayDifferByMasks() {
-    return !request.getAllowsEstimate()
-        && variableNames.size() > 1
-        && variableNames.size() <= MAX_ESTIMATE_VARIABLE_COUNT
-        && variableNames.stream()
-            .anyMatch(
-                name -> first.countMissingValues(name) > 0 || second.countMissingValues(name) > 0);
-  }
-
-  private CompletableFuture<Void> scanValues(
-      StoredTileReader reader,
-      BitSet chunks,
-      TileOutline other,
-      String name,
-      DecodedChunk.Visitor visitor) {
-    int column = reader.getOutline().index().getColumnIndex(name);
-    return scanIntersection(
-        reader, chunks, other, List.of(DecodedChunk.Variable.ofRawValues(column)), visitor);
   }
 
   /** The second tile can repeat the anchor in a chunk that intersects no chunk of the first. */
@@ -245,7 +205,7 @@ final class SharedReadingCounter {
         second.findChunks(
             box ->
                 TileOutline.intersectsPeriod(box, first.bounds(), 0)
-                    && containsPosition(box, position.lat(), position.lon())),
+                    && IntersectionScanner.containsPosition(box, position.lat(), position.lon())),
         first,
         (lat, lon, timeMillis, _, _) ->
             hasRepeatedAnchorInSecond |= repeatsAnchor(lat, lon, timeMillis));
@@ -254,39 +214,12 @@ final class SharedReadingCounter {
   /** Visits the readings of {@code chunks} that are within the bounds of {@code other}. */
   private CompletableFuture<Void> scanIntersection(
       StoredTileReader reader, BitSet chunks, TileOutline other, DecodedChunk.Visitor visitor) {
-    return scanIntersection(
-        reader, chunks, other, reader.getOutline().listVariables(variableNames, other), visitor);
-  }
-
-  private CompletableFuture<Void> scanIntersection(
-      StoredTileReader reader,
-      BitSet chunks,
-      TileOutline other,
-      List<DecodedChunk.Variable> variables,
-      DecodedChunk.Visitor visitor) {
-    Bounds bounds = other.bounds();
-    DecodedChunk.Visitor boundedVisitor =
-        (lat, lon, timeMillis, isValid, valueHash) -> {
-          if (timeMillis >= bounds.minTimeMillis()
-              && timeMillis <= bounds.maxTimeMillis()
-              && containsPosition(bounds, lat, lon)) {
-            visitor.visitReading(lat, lon, timeMillis, isValid, valueHash);
-          }
-        };
-    return ReadingScanner.scanChunks(
+    return scanner.scanReadings(
         reader,
-        new Projection(
-            CoordinateFilter.ALL_COORDINATE_COUNT,
-            variables,
-            /* hashesValues= */ true,
-            prefetchBytes),
         chunks,
-        buffer,
-        chunk -> chunk.visitReadings(boundedVisitor));
-  }
-
-  private static boolean containsPosition(Bounds bounds, double lat, double lon) {
-    return TileOutline.intersectsBox(bounds, lon, lat, lon, lat, TileOutline.TOLERANCE_DEGREES);
+        other.bounds(),
+        reader.getOutline().listVariables(variableNames, other),
+        visitor);
   }
 
   private boolean repeatsAnchor(double lat, double lon, double timeMillis) {
