@@ -36,7 +36,7 @@ final class BulkDeletion {
     List<Tile> candidates =
         (tileIds == null
                 ? dataset.streamTiles(afterVersion)
-                : streamLatestTiles(datasetName, tileIds, afterVersion))
+                : streamLatestTiles(datasetName, tileIds, afterVersion, baseVersion))
             .takeWhile(tile -> tile.getVersion() <= baseVersion)
             .limit(DeletionBatch.MAX_TILE_COUNT)
             .toList();
@@ -231,9 +231,18 @@ final class BulkDeletion {
         ErrorCode.NOT_FOUND, "no dataset has the name %s", Json.describe(name));
   }
 
-  private Stream<Tile> streamLatestTiles(String dataset, List<String> tileIds, long afterVersion) {
+  /** Streams each id's latest tile up to {@code baseVersion}. */
+  private Stream<Tile> streamLatestTiles(
+      String dataset, List<String> tileIds, long afterVersion, long baseVersion) {
     return tileIds.stream()
-        .flatMap(tileId -> Stream.ofNullable(tiles.findLatest(dataset, tileId)))
+        .flatMap(
+            tileId -> {
+              Tile tile = tiles.findLatest(dataset, tileId);
+              while (tile != null && tile.getVersion() > baseVersion) {
+                tile = tiles.findPrevious(tile);
+              }
+              return Stream.ofNullable(tile);
+            })
         .filter(tile -> tile.getVersion() > afterVersion)
         .sorted(Comparator.comparingLong(Tile::getVersion));
   }

@@ -55,6 +55,20 @@ class BulkDeletionTest {
     assertEquals(tileCount, catalog.expire(1000).size());
   }
 
+  /** K1308. */
+  @Test
+  void retryReportsADeletedTileWhoseIdWasIngestedAgain() {
+    List.of("a", "b").forEach(tileId -> catalog.replaceTile(tileId, "h"));
+    TileFilter filter = TileFilter.parse(Map.of("tile_ids", List.of("a", "b")));
+    long baseVersion = catalog.state.getVersion();
+    for (String hash : List.of("h2", "h3", "h4")) {
+      DeletionBatch batch = catalog.state.selectDeletionBatch(DATASET, filter, 0, baseVersion);
+      assertEquals(List.of("a", "b"), deleteBatch(batch, "request"));
+      catalog.replaceTile("a", hash);
+    }
+    assertEquals(1, catalog.state.findDataset(DATASET).orElseThrow().getTileCount());
+  }
+
   @Test
   void pendingDeletionEndsEveryTileAtOneVersion() throws IOException {
     int tileCount = 2 * DeletionBatch.MAX_TILE_COUNT + 5;
