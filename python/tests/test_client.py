@@ -146,6 +146,18 @@ def test_times_with_zone_are_converted(client: kelvin.Client) -> None:
     assert client.query(QUERY | {"time": [start, date(2026, 1, 3)]})["count"].sum() == 1
 
 
+def test_months_that_depend_on_the_zone_are_refused(client: kelvin.Client) -> None:
+    """K1309. In UTC, the steps from 1 March at +09:00 start on the 28th."""
+    zone = timezone(timedelta(hours=9))
+    query = QUERY | {"grid": {"resolution": 10, "time_step": "P1M"}}
+    end = datetime(2026, 6, 1, tzinfo=zone)
+    for start in (datetime(2026, 3, 1, tzinfo=zone), "2026-03-01T00:00+09:00"):
+        with pytest.raises(kelvin.InvalidQueryError, match="2026-02-28T15:00Z"):
+            client.query(query | {"time": [start, end]})
+    assert client.query(query | {"time": ["2026-02-28T15:00Z", end]}).sizes["time"] == 4
+    assert client.query(query | {"time": [datetime(2026, 1, 1, tzinfo=zone), end]}).sizes["time"] == 5
+
+
 def test_extended_precision_numbers_are_rounded_or_refused(client: kelvin.Client) -> None:
     assert client.query(QUERY | {"bbox": np.array([0, 0, 1, 1], np.longdouble)})["count"].sum() == 2
     with pytest.raises(kelvin.InvalidQueryError, match="no JSON form"):

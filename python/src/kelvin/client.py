@@ -5,7 +5,7 @@ import json
 import os
 import uuid
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from datetime import UTC, date, datetime
+from datetime import UTC, date, datetime, timedelta
 from functools import partial
 from pathlib import Path
 from typing import Any, Literal
@@ -308,6 +308,10 @@ def _encode_value(value: Any) -> Any:
         # The cluster rounds to milliseconds, as it does for text.
         return f"{np.datetime_as_string(value, unit='ns')}Z"
     if isinstance(value, datetime):
+        # The cluster checks steps of months against the zone, and reads only offsets of whole minutes.
+        offset = value.utcoffset()
+        if offset and not offset % timedelta(minutes=1):
+            return value.isoformat()
         return (value.astimezone(UTC) if value.tzinfo else value).replace(tzinfo=None).isoformat() + "Z"
     if isinstance(value, date):
         return f"{value.isoformat()}T00:00:00Z"

@@ -90,6 +90,10 @@ public final class QueryParser {
     Grid grid =
         FootprintRules.applyMode(
             object, GridParser.parse(object, languageVersion), languageVersion);
+    if (!isAccepted) {
+      TimeParser.checkZoneIndependence(
+          object.get("time"), Json.getObject(object, "grid").get("time_step"));
+    }
     Query query =
         new Query(
             dataset,

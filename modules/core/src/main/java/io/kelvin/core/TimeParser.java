@@ -4,6 +4,7 @@ import static io.kelvin.core.QueryFields.createError;
 
 import java.time.DateTimeException;
 import java.time.LocalDateTime;
+import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoField;
 import java.time.temporal.ChronoUnit;
@@ -26,6 +27,18 @@ final class TimeParser {
 
   /** Returns the start of every step and the end of the last, in Unix milliseconds. */
   static long[] parseStepEdges(@Nullable Object range, @Nullable Object step) {
+    return parseStepEdges(range, step, /* refusesZoneDependence= */ false);
+  }
+
+  /** Refuses steps of months or years whose edges in UTC differ from those in the start's zone. */
+  static void checkZoneIndependence(@Nullable Object range, @Nullable Object step) {
+    if (step instanceof String text && text.matches("P\\d+[MY]")) {
+      parseStepEdges(range, step, /* refusesZoneDependence= */ true);
+    }
+  }
+
+  private static long[] parseStepEdges(
+      @Nullable Object range, @Nullable Object step, boolean refusesZoneDependence) {
     if (range == null) {
       if (step != null) {
         throw createError("grid.time_step %s requires time: [start, end]", Json.describe(step));
@@ -33,18 +46,29 @@ final class TimeParser {
       return new long[] {Long.MIN_VALUE, Long.MAX_VALUE};
     }
     List<Object> texts = QueryFields.readTuple(range, "time", "start", "end");
-    LocalDateTime start = parseInstant(Json.asString(texts.get(0), "time[0]"), "time[0]");
-    LocalDateTime end = parseInstant(Json.asString(texts.get(1), "time[1]"), "time[1]");
+    OffsetDateTime start = parseInstant(Json.asString(texts.get(0), "time[0]"), "time[0]");
+    OffsetDateTime end = parseInstant(Json.asString(texts.get(1), "time[1]"), "time[1]");
     if (toMillis(start) >= toMillis(end)) {
       throw createError(
           "time must have start < end, because the end is exclusive; got %s", Json.describe(range));
     }
-    return step == null
-        ? new long[] {toMillis(start), toMillis(end)}
-        : computeStepEdges(start, end, Json.asString(step, "grid.time_step"));
+    if (step == null) {
+      return new long[] {toMillis(start), toMillis(end)};
+    }
+    String duration = Json.asString(step, "grid.time_step");
+    OffsetDateTime utcStart = start.withOffsetSameInstant(ZoneOffset.UTC);
+    long[] edges = computeStepEdges(utcStart, end, duration);
+    if (refusesZoneDependence && !Arrays.equals(edges, computeStepEdges(start, end, duration))) {
+      throw createError(
+          "time[0] %s is on another date in UTC, in which grid.time_step %s is added, so the steps"
+              + " would not be those of its zone; start in another month, query each step by"
+              + " itself, or write %s for the steps of UTC",
+          start, duration, utcStart);
+    }
+    return edges;
   }
 
-  private static long[] computeStepEdges(LocalDateTime start, LocalDateTime end, String step) {
+  private static long[] computeStepEdges(OffsetDateTime start, OffsetDateTime end, String step) {
     Matcher matcher = DURATION.matcher(step);
     ChronoUnit unit =
         switch (matcher.matches() ? matcher.group(1) + matcher.group(3) : "") {
@@ -81,8 +105,8 @@ final class TimeParser {
     return Arrays.copyOf(edges, stepCount + 1);
   }
 
-  /** Returns the instant in UTC; a text without a zone is in UTC. */
-  private static LocalDateTime parseInstant(String text, String field) {
+  /** A text without a zone is in UTC. */
+  private static OffsetDateTime parseInstant(String text, String field) {
     Matcher matcher = INSTANT.matcher(text.strip());
     boolean hasTimeWithoutDay =
         matcher.matches()
@@ -109,7 +133,7 @@ final class TimeParser {
               readGroup(matcher, 7, 0),
               readGroup(matcher, 8, 0),
               Integer.parseInt((fraction + "000000000").substring(0, 9)))
-          .minusSeconds(offset.getTotalSeconds());
+          .atOffset(offset);
     } catch (DateTimeException failure) {
       throw createError(
           "%s is not a valid time: %s (%s)",
@@ -123,8 +147,8 @@ final class TimeParser {
   }
 
   /** Rounds as pandas does: to microseconds, to float64 seconds, then half-even to milliseconds. */
-  private static long toMillis(LocalDateTime time) {
-    long seconds = time.toEpochSecond(ZoneOffset.UTC);
+  private static long toMillis(OffsetDateTime time) {
+    long seconds = time.toEpochSecond();
     int nanos = time.get(ChronoField.NANO_OF_SECOND);
     if (nanos % 1_000_000 == 0) {
       return seconds * 1000 + nanos / 1_000_000;
