@@ -7,8 +7,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.kelvin.core.Bounds;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Json;
+import io.kelvin.core.KelvinException;
 import io.kelvin.core.TileFilter;
 import io.kelvin.fakes.Allocations;
+import io.kelvin.fakes.KnownBugs;
 import io.kelvin.protocol.proto.AddTile;
 import io.kelvin.protocol.proto.CancelQuery;
 import io.kelvin.protocol.proto.Command;
@@ -210,6 +212,22 @@ class BulkDeletionTest {
         catalog
             .listBlobIds(catalog.acceptQuery(catalog.createAccept()).getSpec().getSnapshotVersion())
             .size());
+  }
+
+  @Test
+  void committedUploadIsAcknowledgedWhileItsDatasetIsDeleted() {
+    CommitTile.Builder upload = catalog.createCommit("a", "h").setRequestId("request");
+    catalog.commitTile(upload);
+    assertTrue(catalog.state.findAcknowledgement(upload.build()).isPresent());
+    setDeleted(true);
+    boolean isRefused = false;
+    try {
+      assertTrue(catalog.state.findAcknowledgement(upload.build()).isPresent());
+    } catch (KelvinException failure) {
+      assertEquals(ErrorCode.CONFLICT, failure.getCode());
+      isRefused = true;
+    }
+    KnownBugs.expectFailure("K1326", isRefused, "the retry of a committed upload got conflict");
   }
 
   @Test

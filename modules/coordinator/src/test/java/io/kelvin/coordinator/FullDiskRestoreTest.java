@@ -1,6 +1,7 @@
 package io.kelvin.coordinator;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
@@ -33,6 +34,19 @@ class FullDiskRestoreTest {
         placement.isCompletedExceptionally()
             && KelvinException.from(placement.exceptionNow()).getCode() == ErrorCode.DISK_FULL,
         "the upload that restores a tile failed with disk_full");
+  }
+
+  /** K1325. */
+  @Test
+  void storedTileIsAcknowledgedWhileEveryDiskIsFull() {
+    cluster.await(cluster.uploadTile(cluster.createUpload("tile", "00")));
+    cluster.storageNodes.forEach(node -> node.freeDiskBytes = 0);
+    cluster.loop.runFor(3_000);
+
+    cluster.getLeader().replication().getIngest().checkCapacity();
+
+    assertTrue(cluster.await(placeTileAgain()).hasAcknowledgement());
+    cluster.awaitFailure(ErrorCode.DISK_FULL, cluster.placeTile(cluster.createUpload("new", "01")));
   }
 
   private CompletableFuture<PlaceTileResponse> placeTileAgain() {

@@ -92,9 +92,16 @@ public final class TileIngest {
     return progress;
   }
 
-  /** Fails unless two storage nodes can take a tile. */
+  /** Fails unless two storage nodes can take a tile, or lack only the space for it. */
   public void checkCapacity() {
-    getCandidates(0, List.of());
+    try {
+      getCandidates(0, List.of());
+    } catch (KelvinException failure) {
+      // A stored tile is acknowledged without space, and the placement refuses a new one.
+      if (failure.getCode() != ErrorCode.DISK_FULL) {
+        throw failure;
+      }
+    }
   }
 
   /** Checks the token of an upload or a download, and gives an upload's relay its limit. */
