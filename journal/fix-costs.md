@@ -1,5 +1,85 @@
 # What the correctness fixes cost
 
+## From 0.6.0 to 0.7.0
+
+**The cold day is faster, and the 12 queries from memory are slower and take more memory.** In each comparison, two commits ran alternately, three times each, on an otherwise
+idle AMD EPYC machine of 32 vCPUs. Each comparison had its own machine. No run was discarded. Commits after bb6377f7 were not timed, among them changes to the comparison of overlapping tiles.
+
+### The 12 queries
+
+Each run was `benchmarks/peer_setup.py GRANULES WORK QUERIES --steps concurrent` with a new `WORK`, on 16 vCPUs. All had the digest `c13d96c14165e98d`, and a replica of 0.891 times the NetCDF.
+After each run of bb6377f7, DuckDB 1.5.1 ran the queries, and the conversion to Parquet was repeated.
+
+| Seconds, unless stated | Commit | Run 1 | Run 2 | Run 3 | Median |
+|---|---|---|---|---|---|
+| Ingest | 4f9e2dde (0.6.0) | 41.8 | 38.6 | 42.8 | 41.8 |
+| | bb6377f7 | 48.3 | 39.5 | 39.8 | 39.8 |
+| Its CPU time: client, compute, storage, coordinators | 4f9e2dde | 191, 118, 79, 29 | 178, 109, 67, 26 | 188, 114, 72, 28 | 402 in all |
+| | bb6377f7 | 202, 123, 69, 30 | 219, 128, 76, 35 | 219, 127, 76, 35 | 456 in all |
+| First round | 4f9e2dde | 4.89 | 4.47 | 5.05 | 4.89 |
+| | bb6377f7 | 5.88 | 5.47 | 5.60 | 5.60 |
+| Timed rounds | 4f9e2dde | 3.85, 3.80, 4.12 | 3.81, 3.84, 4.30 | 4.20, 3.92, 3.94 | 3.85 |
+| | bb6377f7 | 4.14, 4.10, 4.43 | 4.07, 4.11, 4.46 | 4.13, 3.98, 3.67 | 4.11 |
+| CPU time of the median round: compute, storage, clients, coordinators | 4f9e2dde | 43.3, 3.5, 3.5, 1.1 | 41.2, 3.3, 3.5, 1.3 | 43.4, 3.4, 3.7, 1.1 | 51.4 in all |
+| | bb6377f7 | 46.0, 4.6, 3.8, 1.4 | 44.9, 4.6, 3.7, 1.3 | 43.4, 4.3, 3.4, 1.2 | 54.5 in all |
+| Peak resident MiB: compute, storage, coordinator | 4f9e2dde | 1,167, 105, 287 | 1,165, 112, 294 | 1,165, 105, 269 | 1,165, 105, 287 |
+| | bb6377f7 | 1,243, 144, 233 | 1,216, 144, 237 | 1,234, 143, 231 | 1,234, 144, 233 |
+| DuckDB's round | | 22.1 | 23.5 | 22.1 | 22.1 |
+| Conversion to Parquet | | 83.2 | 85.6 | 79.6 | 83.2 |
+
+An earlier comparison, on another machine:
+
+| Seconds, unless stated | Commit | Run 1 | Run 2 | Run 3 | Median |
+|---|---|---|---|---|---|
+| Ingest | 4f9e2dde | 30.3 | 31.8 | 29.9 | 30.3 |
+| | bdecc713 | 30.8 | 30.8 | 30.4 | 30.8 |
+| First round | 4f9e2dde | 4.27 | 4.76 | 4.26 | 4.27 |
+| | bdecc713 | 5.35 | 5.18 | 5.06 | 5.18 |
+| Median round | 4f9e2dde | 3.78 | 3.97 | 3.63 | 3.78 |
+| | bdecc713 | 3.70 | 3.91 | 4.07 | 3.91 |
+| Peak resident MiB: compute, storage | 4f9e2dde | 1,163, 106 | 1,162, 108 | 1,167, 104 | 1,163, 106 |
+| | bdecc713 | 1,211, 143 | 1,231, 129 | 1,178, 114 | 1,211, 129 |
+
+- **The median round of bb6377f7 takes 7% longer**, and its three medians lie above those of 0.6.0; the single rounds overlap. The 3% of bdecc713 is within the range of 0.6.0.
+  The storage nodes use a third more CPU time in a round, and the compute nodes 4%.
+- **The first round takes 15% longer**, and 21% at bdecc713. Neither range overlaps that of 0.6.0.
+- **A compute node peaks 69 MiB higher, and misses T11's 1,224 MiB** in two runs of three, and in one of three at bdecc713. The same runs exceed the 1,228 MiB that
+  [the sizing rule](../docs/operations.md#sizing) gives for its 2 cores. A storage node peaks 39 MiB higher, within its 192.
+- Ingest takes 13% more CPU time, most of it in the client. Its wait did not change by more than the runs vary, though the slowest run was of bb6377f7.
+  The same commit, 4f9e2dde, took 30 s on one machine and 42 s on the other, so T10's ratio depends on the machine. The first conversion to Parquet, before all runs, took 101.4 s.
+- **T1 fell from 7.2 times at 0.4.0 to 5.4.** DuckDB took 22.8 s then, and Kelvin 3.18 s, with the cores 91% busy instead of 83%. Here 0.6.0 has 5.7 times, so most of the loss is either
+  older than 0.7.0 or due to the machine. 0.4.0 was not run again.
+- None of these costs was traced to a commit.
+
+### The cold day
+
+Each commit ingested and compacted the archive (`--tile-factor 8 --seed 31`) once. Each run was `benchmarks/cold_day.py KELVIN DAY WORK --cache-share 0.125 --query-count 60`.
+No query failed, and all six runs had the digest `710b460e0961`.
+
+| | 4f9e2dde (0.6.0) | bb6377f7 |
+|---|---|---|
+| Total, s | 11.5, 11.7, 11.7 | 10.4, 10.3, 10.3 |
+| p50, s | 2.14, 2.15, 2.18 | 1.83, 1.81, 1.87 |
+| p95, s | 3.71, 3.63, 3.79 | 3.31, 3.11, 3.05 |
+| Longest, s | 4.58, 5.09, 4.39 | 3.64, 3.98, 3.58 |
+| Disk requests | 12,937, 13,083, 13,172 | 11,632, 11,571, 11,688 |
+| GB from disks | 12.8, 12.9, 12.9 | 11.9, 11.8, 12.0 |
+| GB sent | 8.2, 8.2, 8.3 | 8.4, 8.4, 8.4 |
+| Core-seconds of the compute nodes | 163, 169, 158 | 165, 161, 157 |
+| Core-seconds of the storage nodes | 26, 28, 27 | 35, 35, 36 |
+| Peak resident MiB of a storage node | 139, 135, 136 | 150, 150, 150 |
+| Peak resident MiB of a compute node | Not printed | 422, 423, 428 |
+
+The total is 12% shorter and the p95 16%, with 11% fewer disk requests. The storage nodes use 30% more CPU time, and 14 MiB more.
+
+An earlier comparison, within 0.7.0, shows no cost of the fixes between its two commits:
+
+| Seconds | fcf4d70c | d8a9002d |
+|---|---|---|
+| Total | 10.2, 10.2, 10.4 | 10.4, 10.4, 10.3 |
+| p95 | 3.33, 3.10, 3.38 | 3.24, 2.93, 3.11 |
+| Longest | 3.76, 3.92, 3.84 | 3.44, 3.69, 3.65 |
+
 ## From 0.3.0 to b13c865c
 
 The merged engine had not been timed on the full peer set-up, and it lacks the prefetch of indexes and the lower compile thresholds. 4cb9b28 and b13c865c
