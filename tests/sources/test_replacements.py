@@ -293,3 +293,22 @@ def test_moved_archives_keep_their_tiles(client: kelvin.Client, tmp_path: Path) 
     moved_tiles = client.ingest("moved", directory.rename(tmp_path / "moved"), **options)
     assert sorted(tile.version for tile in moved_tiles) == sorted(tile.version for tile in tiles)
     assert sum_by_day(client, "moved", "band_1") == {0: 11 * 15}
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, reason="K1327: each file meets its successor's old tile")
+def test_series_is_shifted_by_a_whole_step(client: kelvin.Client, tmp_path: Path) -> None:
+    def write_series(first_day: int) -> list[Path]:
+        return [write_granule(tmp_path / f"{index:02}.nc", first_day + index, index + 1) for index in range(24)]
+
+    client.ingest("shifted", write_series(0))
+    paths, refusal = write_series(1), None
+    try:
+        client.ingest("shifted", paths, replace=True)
+    except kelvin.IngestError as error:
+        refusal = str(error)
+        client.delete_tiles("shifted", id_pattern="*")
+        client.ingest("shifted", paths)
+    assert sum_by_day(client, "shifted") == {day: day * PIXEL_COUNT for day in range(1, 25)}
+    if refusal is not None:
+        assert "--replace ends only one" in refusal
+        pytest.fail("--replace refused files of the series")
