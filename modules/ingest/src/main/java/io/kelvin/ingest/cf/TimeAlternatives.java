@@ -14,6 +14,7 @@ import io.kelvin.ingest.layout.TimeExpression.Role;
 import io.kelvin.ingest.source.Failures;
 import io.kelvin.ingest.source.FileTime;
 import io.kelvin.ingest.source.SourceVariable;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -31,6 +32,9 @@ final class TimeAlternatives {
 
   /** A reference time that changes more often is not that of concatenated granules. */
   private static final int MIN_GRANULE_LINE_COUNT = 20;
+
+  /** A midnight before a coverage of at least this length is the date of a daily value. */
+  private static final long MAX_GRANULE_MILLIS = Duration.ofHours(6).toMillis();
 
   private final CfFile file;
   private final ReadingSpace space;
@@ -467,14 +471,15 @@ final class TimeAlternatives {
   private boolean isStartRival(TimeRule rule) {
     SourceVariable time = rule.inputs().getFirst();
     boolean isMarked = isMarked(time) || links.isLinked(time) || isForecastReference(time);
-    if (isMarked
+    Optional<FileTime> start = file.findUsableStart().filter(FileTime::isStartAttribute);
+    if (start.isEmpty() || layout.isOverridden(TimeExpression.START)) {
+      return false;
+    } else if (isMarked && mayBeGranuleReference(rule, start.get())) {
+      return true;
+    } else if (isMarked
         && (time.getElementCount() > 1
             || ProjectedGrid.isCoordinateVariable(time)
             || !mayBeDate(rule))) {
-      return false;
-    }
-    Optional<FileTime> start = file.findUsableStart().filter(FileTime::isStartAttribute);
-    if (start.isEmpty() || layout.isOverridden(TimeExpression.START)) {
       return false;
     }
     double startMillis = (double) start.get().instant().toEpochMilli();
@@ -488,6 +493,39 @@ final class TimeAlternatives {
     boolean isDateOfTime = startMillis == Math.floor(firstMillis / MILLIS_PER_DAY) * MILLIS_PER_DAY;
     return !isDateOfTime
         && !(Math.abs(difference) < (time.getElementCount() > 1 ? MILLIS_PER_DAY : 60_000));
+  }
+
+  /**
+   * Returns whether {@code rule} may be the reference midnight of a granule that lacks its offsets,
+   * or those of concatenated granules: the coverage from {@code start} excludes the first midnight,
+   * and is too short for a daily value. An orbit's coverage can start on the day after its
+   * reference.
+   */
+  private boolean mayBeGranuleReference(TimeRule rule, FileTime start) {
+    SourceVariable time = rule.inputs().getFirst();
+    boolean isPerGranule =
+        time.getElementCount() == 1
+            || (ProjectedGrid.isCoordinateVariable(time)
+                && space.bind(time).hasAnyAxis()
+                && space.dimensions().size() > 2);
+    if (hasHorizontalAxis
+        || !isPerGranule
+        || rule.inputs().size() > 1
+        || TimeBounds.findBounds(time, file.getCatalog()).isPresent()
+        || !equality.isAtMidnight(rule)) {
+      return false;
+    }
+    long startMillis = start.instant().toEpochMilli();
+    double delayMillis =
+        (double) startMillis - equality.values().streamValid(space, rule).min().orElse(Double.NaN);
+    return delayMillis >= 1000
+        && start
+            .findEnd(file.findStartAttributes())
+            .map(
+                end ->
+                    end.toEpochMilli() - startMillis < MAX_GRANULE_MILLIS
+                        && delayMillis < MILLIS_PER_DAY + MAX_GRANULE_MILLIS)
+            .orElse(delayMillis < MILLIS_PER_DAY);
   }
 
   /** Keeps the first of the expressions that give equal times. */

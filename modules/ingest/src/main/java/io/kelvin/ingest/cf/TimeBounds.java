@@ -185,7 +185,7 @@ final class TimeBounds {
   }
 
   /** A subset may keep the attribute without the variable, or select a step of only one. */
-  private static Optional<SourceVariable> findBounds(SourceVariable time, VariableCatalog catalog) {
+  static Optional<SourceVariable> findBounds(SourceVariable time, VariableCatalog catalog) {
     String name = VariableCatalog.getLastSegment(time.attributes().getText("bounds"));
     return catalog.getAll().stream()
         .filter(

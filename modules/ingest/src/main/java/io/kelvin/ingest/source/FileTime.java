@@ -107,17 +107,25 @@ public record FileTime(Instant instant, String origin, boolean isStartAttribute)
    */
   public boolean precedesPeriod(Attributes attributes) {
     Instant midnight = toNominalStart().instant;
-    Map<String, String> texts = collectTexts(attributes);
     return isStartAttribute
         && midnight.isAfter(instant)
-        && Stream.of("end", "stop")
-            .map(
-                word ->
-                    listAttributeNames().stream()
-                        .map(name -> texts.getOrDefault(toEndName(name, word), ""))
-                        .collect(Collectors.joining(" ")))
-            .flatMap(text -> Instants.parse(text).stream())
-            .anyMatch(end -> end.isAfter(midnight.plus(HALF_DAY)));
+        && findEnd(attributes).filter(end -> end.isAfter(midnight.plus(HALF_DAY))).isPresent();
+  }
+
+  /** Returns the latest time of the end attributes that pair with this start attribute. */
+  public Optional<Instant> findEnd(Attributes attributes) {
+    Map<String, String> texts = collectTexts(attributes);
+    return Stream.of("end", "stop")
+        .filter(
+            word ->
+                listAttributeNames().stream().anyMatch(name -> !toEndName(name, word).equals(name)))
+        .map(
+            word ->
+                listAttributeNames().stream()
+                    .map(name -> texts.getOrDefault(toEndName(name, word), ""))
+                    .collect(Collectors.joining(" ")))
+        .flatMap(text -> Instants.parse(text).stream())
+        .max(Instant::compareTo);
   }
 
   /** Returns whether this start is from attributes that have a time of day without a zone. */
