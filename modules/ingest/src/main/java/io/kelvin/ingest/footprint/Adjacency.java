@@ -33,7 +33,7 @@ final class Adjacency {
   }
 
   /** Parallel steps are similar if one is at most 2.5 times as long as the other. */
-  private static boolean areSimilar(Vector3 first, Vector3 second) {
+  static boolean areSimilar(Vector3 first, Vector3 second) {
     return first.subtract(second).getLength()
         <= 0.6 * Math.max(first.getLength(), second.getLength());
   }

@@ -111,13 +111,18 @@ final class GridFootprints {
   }
 
   private void interpolateEdges() {
-    boolean[] links = Adjacency.findLinks(count, index -> new Vector3(getStep(index), 0, 0));
+    double[] steps = new double[count + 1];
+    Arrays.setAll(steps, index -> index == 0 || index == count ? Double.NaN : getStep(index));
+    double regularStep = AxisGaps.findRegularStep(steps);
+    boolean[] links = AxisGaps.findLinks(steps, regularStep);
     for (int index = 0; index < count; index++) {
       if (links[index] || links[index + 1]) {
         setEdges(
             index,
             links[index] ? getMidpoint(index) : centers[index] - getStep(index + 1) / 2,
             links[index + 1] ? getMidpoint(index + 1) : centers[index] + getStep(index) / 2);
+      } else if (!Double.isNaN(regularStep)) {
+        setEdges(index, centers[index] - regularStep / 2, centers[index] + regularStep / 2);
       }
     }
   }
