@@ -50,6 +50,20 @@ record Outliers(double[] values, BitSet indices, boolean isLongitude) {
   }
 
   /**
+   * Returns whether they are nearly equal longitudes beyond -180 to 360, beside others. Consecutive
+   * codes of a packed variable are, such as -327.68 and -327.67, so their number is no evidence.
+   */
+  boolean canBeAdjacentCodes() {
+    DoubleSummaryStatistics outliers =
+        indices.stream().mapToDouble(index -> values[index]).summaryStatistics();
+    return isLongitude
+        && hasSeveralValues()
+        && outliers.getMax() - outliers.getMin() <= MAX_JITTER_DEGREES
+        && (outliers.getMax() < -180 || outliers.getMin() > 360)
+        && streamInner().findAny().isPresent();
+  }
+
+  /**
    * Returns whether most steps between positions are too large for a track or a grid, on the globe
    * or within the region of the other values.
    */
@@ -90,13 +104,13 @@ record Outliers(double[] values, BitSet indices, boolean isLongitude) {
    * is {@link #areContinuous continuous} with those, since their steps are large.
    */
   boolean isRemoteFromScatteredValues() {
-    if (indices.isEmpty() || hasSeveralValues() || !isScattered()) {
+    if (indices.isEmpty() || (hasSeveralValues() && !canBeAdjacentCodes()) || !isScattered()) {
       return false;
     }
     double outlier = values[indices.nextSetBit(0)];
     double maxGap =
         Math.max(MAX_ORDERED_STEP_DEGREES, MAX_STEP_FACTOR * 360 / streamValid().count());
-    return streamValid().allMatch(value -> value == outlier || Math.abs(value - outlier) > maxGap);
+    return streamInner().allMatch(value -> Math.abs(value - outlier) > maxGap);
   }
 
   DoubleStream streamValid() {

@@ -78,7 +78,9 @@ final class PositionLimits {
             true);
     if (!isAxis
         && !hasClosedRange(lon.packing())
-        && (!outliers.areCoordinates() || outliers.isRemoteFromScatteredValues())) {
+        && (!outliers.areCoordinates()
+            || (outliers.canBeAdjacentCodes() && !outliers.areContinuous())
+            || outliers.isRemoteFromScatteredValues())) {
       return isClamped ? replaceValues(lon, values) : lon;
     }
     BitSet indices = outliers.indices();

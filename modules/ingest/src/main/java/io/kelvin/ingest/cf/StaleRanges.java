@@ -104,7 +104,10 @@ final class StaleRanges {
       boolean canBeCode = isLongitude && values[first] == AIS_MISSING_LONGITUDE;
       isAmbiguous =
           hasSeveralValues
-              ? !isLongitude && !isContinuous
+              ? (!isLongitude && !isContinuous)
+                  || (removed.canBeAdjacentCodes()
+                      && removed.areCoordinates()
+                      && (!isContinuous || removed.isScattered()))
               : isContinuous && (canBeCode || removed.isScattered());
       isStale = removed.areCoordinates();
     } else if (isMonotonic || isPosition) {
@@ -207,7 +210,9 @@ final class StaleRanges {
         Math.max(kept.getMax(), removed.getMax()) - Math.min(kept.getMin(), removed.getMin());
     double scale = Math.abs(column.packing().scale());
     boolean fillsType =
-        column.type() == PackedType.INT16 && scale != 1 && span >= MIN_FILLED_INT16_SPAN * scale;
+        (column.type() == PackedType.INT16 || column.type() == PackedType.UINT16)
+            && scale != 1
+            && span >= MIN_FILLED_INT16_SPAN * scale;
     if (distinctValues.size() > MAX_CODE_COUNT
         && (fillsType || removed.getCount() > kept.getCount())) {
       throw createRefusal(

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -86,9 +87,9 @@ public final class TripolarFold {
       return tile;
     }
     BitSet elements = new BitSet();
-    if (mayHaveHalo && Math.min(shape.rowCount(), shape.columnCount()) == 1) {
-      findRowHalo(
-          shape.rowCount() == 1 ? tile : RepeatedMeridians.transposeTile(tile), elements, warnings);
+    if (mayHaveHalo) {
+      findRowHalo(tile, elements, warnings);
+      findRowHalo(RepeatedMeridians.transposeTile(tile), elements, warnings);
     }
     if (!variesByCell(tile.lat()) || !variesByCell(tile.lon())) {
       return removeElements(tile, elements);
@@ -129,52 +130,150 @@ public final class TripolarFold {
   }
 
   /**
-   * Adds the last cells of a single row that repeat its first. Unlike a closed track or outline, a
-   * row of a global grid is simultaneous, and circles the Earth's axis.
+   * Adds the cells of a cyclic halo if {@code tile} is one row of a grid, whose positions vary only
+   * by column. Its rows and layers are then steps. Unlike a closed track or outline, a row of a
+   * global grid is simultaneous, and circles the Earth's axis.
    */
-  private static void findRowHalo(TileData row, BitSet elements, Consumer<String> warnings) {
-    int columnCount = row.shape().columnCount();
-    if (row.time().strides().column() != 0 || row.lon().strides().column() == 0) {
+  private static void findRowHalo(TileData tile, BitSet elements, Consumer<String> warnings) {
+    Shape shape = tile.shape();
+    int columnCount = shape.columnCount();
+    if (tile.time().strides().column() != 0
+        || tile.lon().strides().column() == 0
+        || columnCount <= MIN_COLUMN_COUNT
+        || !variesOnlyByColumn(tile.lat(), shape)
+        || !variesOnlyByColumn(tile.lon(), shape)) {
       return;
     }
+    TripolarFold row = new TripolarFold(tile, false);
     for (int width = 1;
         width <= MAX_ROW_COUNT && width + MIN_COLUMN_COUNT <= columnCount;
         width++) {
-      int period = columnCount - width;
-      if (IntStream.range(0, width)
-          .allMatch(
-              column ->
-                  haveSamePosition(
-                      decodeCell(row.lat(), column),
-                      decodeCell(row.lon(), column),
-                      decodeCell(row.lat(), period + column),
-                      decodeCell(row.lon(), period + column)))) {
-        TripolarFold edge = new TripolarFold(row, false);
-        if (edge.circlesAxis(period)) {
-          Set<String> differingNames = new TreeSet<>();
-          edge.addCells(0, edge, 0, column -> column % period, elements, differingNames);
-          reportDifferences("cyclic halo", differingNames, warnings);
+      int start = row.findRowHaloStart(width);
+      if (start >= 0 && row.circlesAxis(start, width)) {
+        Set<String> differingNames = new TreeSet<>();
+        for (int offset = 0; offset < width; offset++) {
+          int column = (start + offset) % columnCount;
+          int other = Math.floorMod(column - width, columnCount);
+          int copy = Math.max(column, other);
+          List<String> names = listDifferingNames(tile, copy, Math.min(column, other));
+          differingNames.addAll(names);
+          if (names.isEmpty()) {
+            elements.set(tile.lon().strides().getElementIndex(0, 0, copy));
+          }
         }
+        reportDifferences("cyclic halo", differingNames, warnings);
         return;
       }
     }
   }
 
-  private static double decodeCell(PackedColumn variable, int column) {
-    return variable.decodeValues(variable.strides().getElementIndex(0, 0, column), 1, 1)[0];
+  private static boolean variesOnlyByColumn(PackedColumn variable, Shape shape) {
+    return (shape.rowCount() == 1 || variable.strides().row() == 0)
+        && (shape.layerCount() == 1 || variable.strides().layer() == 0);
   }
 
-  /** Returns whether the edge row's longitudes turn by 360°, nearly all in one direction. */
-  private boolean circlesAxis(int period) {
-    double[] valid = Arrays.stream(lons[0], 0, period + 1).filter(Double::isFinite).toArray();
+  /**
+   * Returns the first of {@code width} columns that repeat the positions of the {@code width}
+   * before them, counted cyclically, or -1. It is 0 unless the row was rolled. Stations can share a
+   * position, so a rolled halo must have several distinct ones, and be the only such repetition.
+   */
+  private int findRowHaloStart(int width) {
+    IntPredicate isRepeated = column -> haveSameRowPosition(column, column - width);
+    if (IntStream.range(0, width).allMatch(isRepeated)) {
+      return 0;
+    }
+    if (width < ROLLED_HALO_WIDTH) {
+      return -1;
+    }
+    int[] columns =
+        IntStream.range(0, columnCount)
+            .filter(isRepeated)
+            .filter(column -> !haveSameRowPosition(column, column - 1))
+            .limit(width + 1L)
+            .toArray();
+    return Arrays.stream(columns)
+        .filter(
+            start ->
+                columns.length == width
+                    && Arrays.stream(columns)
+                        .allMatch(column -> Math.floorMod(column - start, columnCount) < width))
+        .findFirst()
+        .orElse(-1);
+  }
+
+  private boolean haveSameRowPosition(int column, int otherColumn) {
+    return haveSamePosition(0, column, this, 0, Math.floorMod(otherColumn, columnCount));
+  }
+
+  /**
+   * Returns whether the row's longitudes without the {@code width} from {@code start} turn by 360°,
+   * nearly all in one direction. The ends of a rolled row must be neighbours too.
+   */
+  private boolean circlesAxis(int start, int width) {
+    double[] valid =
+        IntStream.range(0, columnCount)
+            .filter(column -> Math.floorMod(column - start, columnCount) >= width)
+            .mapToDouble(column -> lons[0][column])
+            .filter(Double::isFinite)
+            .toArray();
     double netDegrees = 0;
     double totalDegrees = 0;
-    for (int index = 1; index < valid.length; index++) {
-      double step = Math.IEEEremainder(valid[index] - valid[index - 1], 360);
+    double maxStep = 0;
+    for (int index = 1; index <= valid.length; index++) {
+      double step = Math.IEEEremainder(valid[index % valid.length] - valid[index - 1], 360);
+      if (index == valid.length && start > 0 && Math.abs(step) > 2 * maxStep) {
+        return false;
+      }
       netDegrees += step;
       totalDegrees += Math.abs(step);
+      maxStep = Math.max(maxStep, Math.abs(step));
     }
     return Math.abs(netDegrees) > 180 && totalDegrees < 2 * 360;
+  }
+
+  /** Returns the variables of which some step has a value in {@code copy} that differs. */
+  private static List<String> listDifferingNames(TileData tile, int copy, int original) {
+    return tile.variables().stream()
+        .filter(variable -> !FootprintColumns.NAMES.contains(variable.name()))
+        .filter(variable -> hasDifferingValue(variable, tile.shape(), copy, original))
+        .filter(variable -> !isColumnIndex(variable, tile.shape()))
+        .map(PackedColumn::name)
+        .toList();
+  }
+
+  /** Returns whether {@code variable} only numbers the columns, from any one and cyclically. */
+  private static boolean isColumnIndex(PackedColumn variable, Shape shape) {
+    if (!variesOnlyByColumn(variable, shape)) {
+      return false;
+    }
+    Strides strides = variable.strides();
+    int count = shape.columnCount();
+    double[] values = variable.decodeValues(strides.offset(), strides.column(), count);
+    return IntStream.of(1, -1)
+        .anyMatch(
+            step ->
+                IntStream.range(0, count)
+                        .filter(column -> values[(column + 1) % count] - values[column] == step)
+                        .count()
+                    == count - 1);
+  }
+
+  private static boolean hasDifferingValue(
+      PackedColumn variable, Shape shape, int copy, int original) {
+    Strides strides = variable.strides();
+    for (int layer = 0; layer < shape.layerCount(); layer++) {
+      double[] values =
+          variable.decodeValues(
+              strides.getElementIndex(layer, 0, copy), strides.row(), shape.rowCount());
+      double[] originals =
+          variable.decodeValues(
+              strides.getElementIndex(layer, 0, original), strides.row(), shape.rowCount());
+      if (IntStream.range(0, values.length)
+          .anyMatch(row -> !Double.isNaN(values[row]) && values[row] != originals[row])) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static TileData removeElements(TileData tile, BitSet elements) {

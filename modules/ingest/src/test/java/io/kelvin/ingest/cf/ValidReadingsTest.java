@@ -112,6 +112,48 @@ class ValidReadingsTest {
     }
   }
 
+  /** K1317. */
+  @Test
+  void refusesAdjacentLongitudeCodes() {
+    for (boolean isOrdered : new boolean[] {false, true}) {
+      double[] lons = new SplittableRandom(0).doubles(300, 5, 30).toArray();
+      if (isOrdered) {
+        Arrays.sort(lons);
+      }
+      lons[10] = -327.68;
+      lons[20] = -327.67;
+      assertRefused(createTrack(lons)::read, "a position or a fill code");
+      MemoryFile bounded =
+          MemoryFile.createWithStartTime()
+              .add("/lat", "n=300", FLOAT64, new double[lons.length])
+              .add("/lon", "n=300", FLOAT64, lons)
+              .set("valid_range", FLOAT64, -180, 180);
+      assertRefused(bounded::read, "removes 2 of 300");
+      assertEquals(NaN, decode(bounded.read("--valid-range", "/lon=-180:180"), "lon")[10]);
+    }
+  }
+
+  /** K1317. A track that ends just beyond the limit, and a mooring. */
+  @Test
+  void keepsAdjacentLongitudesThatAreNoCodes() {
+    TileData track = createTrack(-179.98, -179.99, -180, -180.01, -180.02).read();
+    assertEquals(179.98, decode(track, "lon")[4], 1e-4);
+    assertEquals(159.99, decode(createTrack(-200, -200.01, -200).read(), "lon")[1], 1e-4);
+  }
+
+  /** K1318. */
+  @Test
+  void refusesRangeOfUnsignedValuesThatFillTheirType() {
+    double[] values = new double[80];
+    Arrays.setAll(values, index -> Math.rint(65_530 * (index / 79.0)));
+    MemoryFile file =
+        MemoryFile.createPoints(values.length)
+            .add("/v", "n=80", UINT16, values)
+            .set("scale_factor", FLOAT64, 0.01)
+            .set("valid_range", UINT16, 0, 40_000);
+    assertRefused(file::read, "removes 31 of 80", "packed again");
+  }
+
   @Test
   void refusesLoneLongitudeBeyondTheLimitsWithAFlagForEachInterpretation() {
     MemoryFile packed =

@@ -209,6 +209,88 @@ class TripolarFoldTest {
     }
   }
 
+  /** Returns one row of cells with the indices {@code originals}, and a tile row for each step. */
+  private static TileData createSection(int[] originals, double stepDegrees, int stepCount) {
+    Shape shape = Shape.ofRows(stepCount, originals.length);
+    double[] lats = Arrays.stream(originals).asDoubleStream().toArray();
+    double[] lons = Arrays.stream(lats).map(cell -> cell * stepDegrees).toArray();
+    return new TileData(
+        shape,
+        new PackedColumn("lat", "", PackedType.FLOAT64, lats, Strides.PER_COLUMN, Packing.IDENTITY),
+        new PackedColumn("lon", "", PackedType.FLOAT64, lons, Strides.PER_COLUMN, Packing.IDENTITY),
+        PackedColumn.ofTime(LongStream.range(0, stepCount).toArray(), Strides.PER_ROW),
+        List.of(
+            createColumn(
+                "u",
+                shape,
+                IntStream.range(0, stepCount * lats.length)
+                    .mapToDouble(cell -> lats[cell % lats.length] + 1 + cell / lats.length))));
+  }
+
+  /** K1315. */
+  @Test
+  void removesHaloOfRowForEveryStepCountAndShift() {
+    int period = 10;
+    for (int width = 2; width <= 4; width++) {
+      for (int shift = 0; shift < period + width; shift++) {
+        int[] originals = new int[period + width];
+        for (int cell = 0; cell < originals.length; cell++) {
+          originals[cell] = (cell + shift) % originals.length % period;
+        }
+        for (int stepCount : new int[] {1, 3}) {
+          TileData tile = createSection(originals, 36, stepCount);
+          for (TileData view : List.of(tile, RepeatedMeridians.transposeTile(tile))) {
+            assertArrayEquals(IntStream.range(0, period).toArray(), listKept(view, originals));
+          }
+        }
+      }
+    }
+    assertEquals(List.of(), warnings);
+  }
+
+  /** K1315. Consecutive numbers only repeat the index, while other ids distinguish stations. */
+  @Test
+  void comparesIdsOfRowButNotItsIndex() {
+    int[] originals = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 0, 1};
+    TileData tile = createSection(originals, 36, 3);
+    for (int idStep : new int[] {1, 7}) {
+      double[] ids = IntStream.range(0, 12).mapToDouble(cell -> (cell + 5) % 12 * idStep).toArray();
+      var id =
+          new PackedColumn("i", "", PackedType.FLOAT64, ids, Strides.PER_COLUMN, Packing.IDENTITY);
+      List<PackedColumn> variables = List.of(id, tile.variables().getFirst());
+      var numbered = new TileData(tile.shape(), tile.lat(), tile.lon(), tile.time(), variables);
+      assertEquals(idStep == 1 ? 10 : 12, listKept(numbered, originals).length);
+    }
+  }
+
+  /** K1315. Stations at one position, and a path that does not close. */
+  @Test
+  void keepsRepeatedPositionsThatAreNoHalo() {
+    for (int[] originals :
+        new int[][] {
+          {0, 1, 2, 3, 3, 4, 5, 6, 7, 8, 9},
+          {0, 1, 2, 3, 3, 3, 3, 4, 5, 6, 7, 8, 9},
+          {0, 1, 2, 3, 2, 3, 4, 5, 6}
+        }) {
+      assertEquals(originals.length, listKept(createSection(originals, 36, 3), originals).length);
+    }
+  }
+
+  /** K1315. */
+  @Test
+  void keepsRepeatedPositionsOfRowWithOtherTimesOrValues() {
+    int[] originals = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 0};
+    TileData tile = createSection(originals, 36, 3);
+    var times = PackedColumn.ofTime(LongStream.range(0, 11).toArray(), Strides.PER_COLUMN);
+    var track = new TileData(tile.shape(), tile.lat(), tile.lon(), times, tile.variables());
+    assertEquals(11, listKept(track, originals).length);
+    assertEquals(10, listKept(tile, originals).length);
+    double[] values = (double[]) tile.variables().getFirst().values();
+    values[values.length - 1] *= -1;
+    assertEquals(11, listKept(tile, originals).length);
+    assertEquals(1, warnings.size());
+  }
+
   @Test
   void keepsEachCellOnceBesideCyclicHalo() {
     int period = COLUMN_COUNT - 2;
