@@ -117,6 +117,31 @@ def test_band_without_an_entry_needs_a_scale(
     assert [sum_by_day(client, dataset, name) for name in ("band_1", "band_2")] == [{0: 220}, {0: 550}]
 
 
+@pytest.mark.parametrize(
+    ("dataset", "asset", "flags"),
+    [
+        ("complete_item", {"raster:scale": 2, "raster:offset": 0, "nodata": 0}, []),
+        ("complete_flags", {}, ["--scale", "2", "--fill", "0"]),
+    ],
+)
+def test_complete_packing_needs_no_available_collection(
+    cluster: LocalCluster,
+    client: kelvin.Client,
+    server: FileServer,
+    dataset: str,
+    asset: dict[str, object],
+    flags: list[str],
+) -> None:
+    """K1316."""
+    write_raster(server.directory / "download/0", 10)
+    url = write_item_in_collection(server, asset, {"raster:scale": 3, "nodata": 10, "unit": "K"})
+    server.faults["/c.json"] = [503] * 100
+    (tile,) = cluster.run_command("ingest", dataset, "--stac", url, *flags)
+    assert sum_by_day(client, dataset, "band_1") == {0: 220}
+    server.faults.clear()
+    assert cluster.run_command("ingest", dataset, "--stac", url, *flags)[0]["version"] == tile["version"]
+
+
 def test_scale_of_asset_applies_beyond_its_list_of_bands(client: kelvin.Client, server: FileServer) -> None:
     write_raster(server.directory / "download/0", 10, 10, 10)
     client.ingest("unlisted", stac=write_item(server, 0, bands=[{"name": "a"}, {"name": "b"}], **{"raster:scale": 2}))

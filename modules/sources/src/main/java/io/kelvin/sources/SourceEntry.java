@@ -18,6 +18,7 @@ public record SourceEntry(
    * @param itemLocation names the item alone, without credentials, or is a placeholder
    * @param bands in the file's order; a single entry is for all but {@code unmatchedBands}
    * @param collectionFailure why the item's collection could not be read
+   * @param isCollectionUnavailable whether {@code collectionFailure} is transient
    * @param bandNames in the file's order; empty where none is stated
    * @param itemBandCount the length of the item's list of bands if the packing is from it, or 0
    */
@@ -26,6 +27,7 @@ public record SourceEntry(
       String key,
       List<Band> bands,
       @Nullable String collectionFailure,
+      boolean isCollectionUnavailable,
       List<String> bandNames,
       int itemBandCount,
       List<UnmatchedBands> unmatchedBands) {}

@@ -52,16 +52,14 @@ record StacAssets(SourceStores stores, @Nullable String assetKey, Predicate<Stri
             .orElse(null);
     Map<String, Object> definition = Map.of();
     String collectionFailure = null;
+    boolean isCollectionUnavailable = false;
     boolean isContainer =
         Stream.of(Json.getString(asset, "type", ""), file.getName())
             .anyMatch(CONTAINER.asPredicate());
     try {
       definition = findObject(definitionFinder.get(), key);
     } catch (KelvinException failure) {
-      // The next attempt would read the raster differently.
-      if (failure.getCode() == ErrorCode.DATA_UNAVAILABLE && !isContainer) {
-        throw failure;
-      }
+      isCollectionUnavailable = failure.getCode() == ErrorCode.DATA_UNAVAILABLE;
       collectionFailure = failure.getMessage();
     }
     StacBands bands = new StacBands(asset, properties, definition, assets.values());
@@ -87,6 +85,7 @@ record StacAssets(SourceStores stores, @Nullable String assetKey, Predicate<Stri
             key,
             packings,
             collectionFailure,
+            isCollectionUnavailable,
             bands.listBandNames(),
             itemBandCount,
             unmatchedBands));

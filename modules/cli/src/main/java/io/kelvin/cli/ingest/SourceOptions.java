@@ -48,6 +48,7 @@ public record SourceOptions(
         time,
         asset.bands().stream().map(SourceOptions::convertBand).toList(),
         asset.collectionFailure(),
+        asset.isCollectionUnavailable(),
         List.of("--stac=" + asset.itemLocation(), "--asset=" + asset.key()),
         asset.bandNames(),
         asset.itemBandCount(),

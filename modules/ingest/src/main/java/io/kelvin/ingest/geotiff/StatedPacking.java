@@ -1,5 +1,6 @@
 package io.kelvin.ingest.geotiff;
 
+import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.format.PackedType;
 import io.kelvin.ingest.IngestOptions;
@@ -201,6 +202,8 @@ record StatedPacking(LayoutRequest request, GdalMetadata metadata, PackedType ty
   /**
    * Refuses a band whose scaling or fill value a collection that cannot be read may state.
    * Floating-point values are taken as unpacked unless a statement for their type scales them.
+   * After a transient failure, the packing must not depend on the collection at all, since the next
+   * attempt would read the band differently.
    */
   void checkLookup(
       int index, boolean hasHigherScale, boolean hasHigherFill, Consumer<String> warnings) {
@@ -216,20 +219,28 @@ record StatedPacking(LayoutRequest request, GdalMetadata metadata, PackedType ty
             || (band != null && band.scale() != null && band.offset() != null)
             || (!isScalingStated && metadata.hasOwnScaling(index));
     boolean isFillKnown = hasHigherFill || (band != null && !band.fillValues().isEmpty());
+    boolean isTransient = request.statements().isLookupFailureTransient();
     List<String> remedies = new ArrayList<>();
-    if (!isScalingKnown && (isScalingStated || !type.isFloatingPoint())) {
+    if (!isScalingKnown && (isTransient || isScalingStated || !type.isFloatingPoint())) {
       remedies.add("--scale FACTOR[:OFFSET] (--scale 1 for no scaling)");
     }
-    if (!isFillKnown && !metadata.hasNodata(index)) {
+    if (!isFillKnown && (isTransient || !metadata.hasNodata(index))) {
       remedies.add("--fill NUMBER (--fill nan for none)");
     }
     String problem =
         "its STAC collection may state its scaling or nodata value, but cannot be used (%s)"
             .formatted(failure);
     if (!remedies.isEmpty()) {
-      throw Failures.createInvalid(problem + "; give " + String.join(" and ", remedies));
+      String flags = String.join(" and ", remedies);
+      throw isTransient
+          ? new KelvinException(ErrorCode.DATA_UNAVAILABLE, problem + "; retry, or give " + flags)
+          : Failures.createInvalid(problem + "; give " + flags);
     }
-    if (!isScalingKnown) {
+    if (isTransient) {
+      warnings.accept(
+          "its STAC collection is unavailable (%s), so the units, band names and data type that only it states are not compared"
+              .formatted(failure));
+    } else if (!isScalingKnown) {
       warnings.accept(problem + "; its floating-point values are read unscaled");
     } else if (!isFillKnown) {
       warnings.accept(problem + "; only the file's nodata value applies");

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param bands the packing of a GeoTIFF, in the order of its bands; a single entry is for all but
  *     {@code unmatchedBands}
  * @param lookupFailure why further statements about the scaling cannot be used
+ * @param isLookupFailureTransient whether another attempt can find those statements
  * @param sourceWords the flags that name the file together with its statements, if there are such
  * @param bandNames in the file's order; empty where none is stated
  * @param itemBandCount the number of bands that the file must have for {@code bands}, or 0 for any
@@ -19,6 +20,7 @@ public record Statements(
     @Nullable String time,
     List<Band> bands,
     @Nullable String lookupFailure,
+    boolean isLookupFailureTransient,
     List<String> sourceWords,
     List<String> bandNames,
     int itemBandCount,
@@ -71,7 +73,7 @@ public record Statements(
       List<Band> bands,
       @Nullable String lookupFailure,
       List<String> sourceWords) {
-    this(origin, time, bands, lookupFailure, sourceWords, List.of(), 0, List.of());
+    this(origin, time, bands, lookupFailure, false, sourceWords, List.of(), 0, List.of());
   }
 
   public static Statements ofManifest(@Nullable String time) {

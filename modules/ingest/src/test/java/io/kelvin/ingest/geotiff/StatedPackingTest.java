@@ -7,8 +7,11 @@ import static io.kelvin.ingest.Readings.formatTimes;
 import static io.kelvin.ingest.Readings.parseOptions;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.KelvinException;
 import io.kelvin.format.TileData;
 import io.kelvin.ingest.LayerModel;
 import io.kelvin.ingest.TileReader;
@@ -225,6 +228,38 @@ class StatedPackingTest {
         "HTTP status 404); give " + expectedFlag);
   }
 
+  /** K1316. After a permanent failure, the first two are read with a warning. */
+  @ParameterizedTest
+  @CsvSource({
+    "plain, <Scale>3</Scale><NoDataValue>0</NoDataValue>, --scale, --fill",
+    "fractional, '', --fill, --scale",
+    "plain, '', --fill, --scale"
+  })
+  void failsBandWhoseUnavailableCollectionMayStateItsPacking(
+      String encoding, String xml, String givenFlag, String expectedFlag) throws IOException {
+    var statements =
+        new Statements(
+            Statements.Origin.STAC,
+            TIME,
+            List.of(),
+            "HTTP status 503",
+            true,
+            List.of(),
+            List.of(),
+            0,
+            List.of());
+    Path path = createImage(encoding, xml);
+    Layout complete = createLayout("--scale", "1", "--fill", "1");
+    Layout saved = saveLayout(path, createStatements(), "--scale", "1", "--fill", "1");
+    KelvinException failure =
+        assertThrows(
+            KelvinException.class,
+            () -> readValue(path, statements, createLayout(givenFlag, "1"), saved));
+    assertEquals(ErrorCode.DATA_UNAVAILABLE, failure.getCode());
+    assertTrue(failure.getMessage().contains("or give " + expectedFlag), failure.getMessage());
+    assertWarning(path, createRequest(statements, complete), "are not compared");
+  }
+
   @Test
   void warnsOfFloatBandWhoseCollectionIsUnreadable() throws IOException {
     var statements =
@@ -270,6 +305,7 @@ class StatedPackingTest {
             TIME,
             createScaling(2.0, 0.0).bands(),
             null,
+            false,
             List.of(),
             List.of(),
             5,
