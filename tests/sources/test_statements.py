@@ -121,7 +121,7 @@ def test_band_without_an_entry_needs_a_scale(
     ("dataset", "asset", "flags"),
     [
         ("complete_item", {"raster:scale": 2, "raster:offset": 0, "nodata": 0}, []),
-        ("complete_flags", {}, ["--scale", "2", "--fill", "0"]),
+        ("complete_flags", {"nodata": 0}, ["--scale", "2"]),
     ],
 )
 def test_complete_packing_needs_no_available_collection(

@@ -226,11 +226,6 @@ public final class GeoTiffPlan implements TilePlan {
         .toArray();
   }
 
-  private static boolean hasFillValues(IngestOptions options, String name) {
-    Set<String> keys = options.fillValues().keySet();
-    return keys.contains(name) || keys.contains(IngestOptions.ALL_VARIABLES);
-  }
-
   private void selectBands(Layout layout, Layout saved, LayoutRequest request) {
     IngestOptions options = layout.options();
     List<String> names =
@@ -266,14 +261,12 @@ public final class GeoTiffPlan implements TilePlan {
           }
         }
         if (!masks.isAlphaBand(index)) {
-          boolean hasFill = hasFillValues(options, name);
+          Set<String> fillKeys = options.fillValues().keySet();
+          boolean hasFill =
+              fillKeys.contains(name) || fillKeys.contains(IngestOptions.ALL_VARIABLES);
           if (request.statements().isLookupFailureTransient()) {
-            // Whether a saved layout applies can depend on what the collection states.
-            statedPacking.checkLookup(
-                index,
-                flags.findScale(name, false) != null,
-                hasFillValues(request.options().options(), name),
-                warnings::add);
+            statedPacking.checkTransientFailure(
+                index, flags.findScale(name, false) != null, warnings::add);
           } else {
             statedPacking.checkLookup(
                 index, scale != null && !isStatedScaleFirst, hasFill, warnings::add);

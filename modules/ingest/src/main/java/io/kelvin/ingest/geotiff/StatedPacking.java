@@ -202,8 +202,6 @@ record StatedPacking(LayoutRequest request, GdalMetadata metadata, PackedType ty
   /**
    * Refuses a band whose scaling or fill value a collection that cannot be read may state.
    * Floating-point values are taken as unpacked unless a statement for their type scales them.
-   * After a transient failure, the packing must not depend on the collection at all, since the next
-   * attempt would read the band differently.
    */
   void checkLookup(
       int index, boolean hasHigherScale, boolean hasHigherFill, Consumer<String> warnings) {
@@ -213,38 +211,58 @@ record StatedPacking(LayoutRequest request, GdalMetadata metadata, PackedType ty
     }
     Statements.Band band = findBand(index).orElse(null);
     boolean isScalingStated = band != null && findScale(band, index) != null;
-    // The collection supplies a factor or an offset that the item omits.
-    boolean isScalingKnown =
-        hasHigherScale
-            || (band != null && band.scale() != null && band.offset() != null)
-            || (!isScalingStated && metadata.hasOwnScaling(index));
+    boolean isScalingKnown = hasHigherScale || hasCompleteScaling(band, index);
     boolean isFillKnown = hasHigherFill || (band != null && !band.fillValues().isEmpty());
-    boolean isTransient = request.statements().isLookupFailureTransient();
     List<String> remedies = new ArrayList<>();
-    if (!isScalingKnown && (isTransient || isScalingStated || !type.isFloatingPoint())) {
+    if (!isScalingKnown && (isScalingStated || !type.isFloatingPoint())) {
       remedies.add("--scale FACTOR[:OFFSET] (--scale 1 for no scaling)");
     }
-    if (!isFillKnown && (isTransient || !metadata.hasNodata(index))) {
+    if (!isFillKnown && !metadata.hasNodata(index)) {
       remedies.add("--fill NUMBER (--fill nan for none)");
     }
     String problem =
         "its STAC collection may state its scaling or nodata value, but cannot be used (%s)"
             .formatted(failure);
     if (!remedies.isEmpty()) {
-      String flags = String.join(" and ", remedies);
-      throw isTransient
-          ? new KelvinException(ErrorCode.DATA_UNAVAILABLE, problem + "; retry, or give " + flags)
-          : Failures.createInvalid(problem + "; give " + flags);
+      throw Failures.createInvalid(problem + "; give " + String.join(" and ", remedies));
     }
-    if (isTransient) {
-      warnings.accept(
-          "its STAC collection is unavailable (%s), so the units, band names and data type that only it states are not compared"
-              .formatted(failure));
-    } else if (!isScalingKnown) {
+    if (!isScalingKnown) {
       warnings.accept(problem + "; its floating-point values are read unscaled");
     } else if (!isFillKnown) {
       warnings.accept(problem + "; only the file's nodata value applies");
     }
+  }
+
+  /** The collection supplies a factor or an offset that the item omits. */
+  private boolean hasCompleteScaling(Statements.@Nullable Band band, int index) {
+    return band == null || findScale(band, index) == null
+        ? metadata.hasOwnScaling(index)
+        : band.scale() != null && band.offset() != null;
+  }
+
+  /**
+   * Throws if an unavailable collection can change the packing of a band, which the next attempt
+   * would then read differently. Only the item's nodata value replaces the collection's; those of
+   * the file and of flags are added to it.
+   *
+   * @param hasScaleFlag excludes a saved layout, which can depend on the collection's scaling
+   */
+  void checkTransientFailure(int index, boolean hasScaleFlag, Consumer<String> warnings) {
+    Statements.Band band = findBand(index).orElse(null);
+    String problem =
+        "its STAC collection is unavailable (%s)".formatted(request.statements().lookupFailure());
+    if (band == null || band.fillValues().isEmpty()) {
+      throw new KelvinException(
+          ErrorCode.DATA_UNAVAILABLE,
+          problem + ", and may state its nodata value; retry, or ingest the asset without --stac");
+    }
+    if (!hasScaleFlag && !hasCompleteScaling(band, index)) {
+      throw new KelvinException(
+          ErrorCode.DATA_UNAVAILABLE,
+          problem + ", and may state its scaling; retry, or give --scale FACTOR[:OFFSET]");
+    }
+    warnings.accept(
+        problem + ", so the units, band names and data type that only it states are not compared");
   }
 
   private KelvinException createRefusal(String name, Scale stated, Scale own, String evidence) {

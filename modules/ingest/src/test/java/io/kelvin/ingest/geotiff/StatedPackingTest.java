@@ -228,20 +228,22 @@ class StatedPackingTest {
         "HTTP status 404); give " + expectedFlag);
   }
 
-  /** K1316. After a permanent failure, the first two are read with a warning. */
+  /** K1316. After a permanent failure, each of these is read. */
   @ParameterizedTest
   @CsvSource({
-    "plain, <Scale>3</Scale><NoDataValue>0</NoDataValue>, --scale, --fill",
-    "fractional, '', --fill, --scale",
-    "plain, '', --fill, --scale"
+    "plain, <Scale>3</Scale><NoDataValue>0</NoDataValue>, , its nodata value",
+    "fractional, '', 0, its scaling",
+    "plain, '', 0, its scaling"
   })
   void failsBandWhoseUnavailableCollectionMayStateItsPacking(
-      String encoding, String xml, String givenFlag, String expectedFlag) throws IOException {
+      String encoding, String xml, @Nullable Double nodata, String expectedText)
+      throws IOException {
+    List<Double> fillValues = nodata == null ? List.of() : List.of(nodata);
     var statements =
         new Statements(
             Statements.Origin.STAC,
             TIME,
-            List.of(),
+            List.of(new Band(null, null, fillValues, null, false, false, "")),
             "HTTP status 503",
             true,
             List.of(),
@@ -249,15 +251,16 @@ class StatedPackingTest {
             0,
             List.of());
     Path path = createImage(encoding, xml);
-    Layout complete = createLayout("--scale", "1", "--fill", "1");
-    Layout saved = saveLayout(path, createStatements(), "--scale", "1", "--fill", "1");
+    Layout saved = saveLayout(path, createStatements(), "--scale", "1");
     KelvinException failure =
         assertThrows(
             KelvinException.class,
-            () -> readValue(path, statements, createLayout(givenFlag, "1"), saved));
+            () -> readValue(path, statements, createLayout("--fill", "1"), saved));
     assertEquals(ErrorCode.DATA_UNAVAILABLE, failure.getCode());
-    assertTrue(failure.getMessage().contains("or give " + expectedFlag), failure.getMessage());
-    assertWarning(path, createRequest(statements, complete), "are not compared");
+    assertTrue(failure.getMessage().contains(expectedText), failure.getMessage());
+    if (nodata != null) {
+      assertWarning(path, createRequest(statements, createLayout("--scale", "1")), "not compared");
+    }
   }
 
   @Test
