@@ -40,6 +40,6 @@ A file that is refused costs two more passes over the intersection for each vari
 | One file lacks a variable there, and no equal variable varies with time, as in single images | A cloudy scene beside a clear one, both with an elevation band, has these values |
 | Bands are reordered, and the files have different numbers of them | Only the common names are paired. Pairing the others was not tried |
 
-In the first two, a verdict from the values refuses the distinct files if it refuses the repetition. `test_overlap_without_common_values_of_one_variable_is_a_conflict` has both, and is expected to fail.
+In the first two, a verdict from the values refuses the distinct files if it refuses the repetition. `test_overlap_without_common_values_of_one_variable_is_a_conflict` has all three, and is expected to fail.
 Runs that state different reference times, or that a scalar coordinate tells apart on one grid and period, are still compared by name, and only allow for other packings.
 Exchanged bands in files that do not overlap are K952.

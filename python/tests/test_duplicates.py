@@ -428,11 +428,13 @@ def test_other_measurements_with_common_bands_are_accepted(archive: Archive, kin
 
 @pytest.mark.xfail(raises=pytest.fail.Exception, reason="K1285: two sensors with a common field have these values")
 @pytest.mark.filterwarnings("ignore:.*readings too")
-@pytest.mark.parametrize("kind", ["disjoint_masks", "single_time"])
+@pytest.mark.parametrize("kind", ["disjoint_masks", "single_time", "band_count"])
 def test_overlap_without_common_values_of_one_variable_is_a_conflict(archive: Archive, kind: str) -> None:
     if kind == "disjoint_masks":
         first, second = create_bands(EARLY, [0, 1]), mask_band(create_bands(LATE, [0, 1]), "band_2")
         first["band_2"] = first.band_2.where(first.lat <= 10)
+    elif kind == "band_count":
+        first, second = create_bands(EARLY, [0, 1]), create_bands(LATE, [2, 0, 1])
     else:
         scene = create_bands(range(1), [0, 1])
         first, second = scene.isel(lon=slice(0, 22)), scene.isel(lon=slice(20, 40))

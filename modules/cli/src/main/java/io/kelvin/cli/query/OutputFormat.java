@@ -3,6 +3,7 @@ package io.kelvin.cli.query;
 import io.kelvin.cli.console.Arguments;
 import io.kelvin.client.StagedOutput;
 import io.kelvin.client.ZarrChecksum;
+import io.kelvin.core.LanguageVersion;
 import io.kelvin.core.QueryParser;
 import io.kelvin.export.Exporter;
 import io.kelvin.result.ExplicitZeros;
@@ -38,7 +39,7 @@ public record OutputFormat(Path path, @Nullable String arrayName) {
   public void checkQuery(String queryJson) {
     if (!isZarr()) {
       List<String> arrayNames =
-          QueryParser.parse(queryJson).aggregates().stream()
+          QueryParser.parse(queryJson, LanguageVersion.CURRENT).aggregates().stream()
               .flatMap(aggregate -> aggregate.getArrayNames().stream())
               .toList();
       Exporter.checkRequest(path, arrayName, arrayNames);
