@@ -676,3 +676,36 @@ def test_tiles_that_resemble_duplicates_are_accepted(archive: Archive, kind: str
         if error.code != "conflict" or cause not in str(error):
             raise
         pytest.fail("the second file is a conflict")
+
+
+def encode_float32_days(series: xr.Dataset, epoch_day: int) -> xr.Dataset:
+    """Store the times as float32 days since `epoch_day` days after TIME."""
+    epoch = TIME + np.timedelta64(epoch_day, "D")
+    days = ((series.time.values - epoch) / np.timedelta64(1, "D")).astype("f4")
+    return series.assign_coords(time=("time", days, {"units": f"days since {epoch}"}))
+
+
+@pytest.mark.parametrize("kind", ["widened", "irregular"])
+def test_overlap_with_equal_float32_times_is_a_conflict(archive: Archive, kind: str) -> None:
+    """K1310."""
+    first, second = (encode_float32_days(create_series(hours), -20) for hours in (range(26), range(25, 70)))
+    days = second.time.values.astype("f8" if kind == "widened" else "f4")
+    if kind == "irregular":
+        days[-1] += 17 / 86400
+    archive.ingest_tiles({"first": first})
+    archive.assert_conflict({"second": second.assign_coords(time=second.time.copy(data=days))}, "the 1200 readings")
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, reason="K1214: partners need equal milliseconds")
+def test_overlap_with_float32_times_since_other_epochs_is_a_conflict(archive: Archive) -> None:
+    archive.ingest_tiles({"first": encode_float32_days(create_series(range(26)), 0)})
+    archive.assert_conflict({"second": encode_float32_days(create_series(range(25, 70)), 1)}, "the 1200 readings")
+
+
+@pytest.mark.filterwarnings("error:.*readings too")
+def test_consecutive_files_with_steps_of_milliseconds_are_accepted(archive: Archive) -> None:
+    """A tolerance for the times of partners must not pair adjacent steps."""
+    for name, millis in (("first", np.arange(-100, 0, 2)), ("second", np.arange(0, 100, 2))):
+        coordinates = {"time": TIME + millis.astype("m8[ms]"), "lat": [10.0, 11.0], "lon": [20.0, 21.0]}
+        values = np.arange(4.0).reshape(2, 2) + (abs(millis) // 40).reshape(-1, 1, 1)
+        archive.ingest_tiles({name: xr.Dataset({"sst": (("time", "lat", "lon"), values)}, coordinates)})

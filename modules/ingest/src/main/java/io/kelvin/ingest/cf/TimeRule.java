@@ -1,13 +1,11 @@
 package io.kelvin.ingest.cf;
 
 import io.kelvin.format.PackedColumn;
-import io.kelvin.format.PackedType;
 import io.kelvin.format.Shape;
 import io.kelvin.format.Strides;
 import io.kelvin.ingest.source.FileTime;
 import io.kelvin.ingest.source.Instants;
 import io.kelvin.ingest.source.SourceVariable;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
@@ -30,11 +28,6 @@ record TimeRule(
   private static final double MIN_MILLIS = -62_167_219_200_000.0;
 
   private static final double MAX_MILLIS = 253_402_300_799_999.0;
-
-  private static final long MILLIS_PER_MINUTE = 60_000;
-
-  /** With a greater rounding error, many times are near a whole minute by chance. */
-  private static final double MAX_FLOAT32_ERROR_MILLIS = 6000;
 
   static TimeRule create(
       String description, List<SourceVariable> inputs, ToDoubleFunction<double[]> formula) {
@@ -78,28 +71,6 @@ record TimeRule(
     return extended;
   }
 
-  /**
-   * Returns whether the float32 {@code value} of the only input is the nearest to a whole minute.
-   */
-  private boolean isRoundedMinute(double value) {
-    double millis = createFormula().applyAsDouble(new double[] {value});
-    double distanceMillis = Math.abs(millis - (double) roundToMinute(millis));
-    if (Double.isNaN(millis) || distanceMillis == 0) {
-      return true;
-    }
-    double nextMillis =
-        createFormula().applyAsDouble(new double[] {value + Math.ulp((float) value)});
-    double errorMillis = Math.abs(nextMillis - millis) / 2;
-    // Each of the two times was rounded to a millisecond.
-    return errorMillis > 0
-        && errorMillis <= MAX_FLOAT32_ERROR_MILLIS
-        && distanceMillis <= errorMillis + 1;
-  }
-
-  private static long roundToMinute(double millis) {
-    return Math.round(millis / MILLIS_PER_MINUTE) * MILLIS_PER_MINUTE;
-  }
-
   /** Evaluates the rule along only those axes of {@code shape} on which an input varies. */
   PackedColumn evaluate(Shape shape, List<PackedColumn> columns) {
     if (shape.getReadingCount() == 0) {
@@ -129,13 +100,6 @@ record TimeRule(
           times[index++] = isInRange(millis) ? (long) millis : PackedColumn.MISSING_TIME;
         }
       }
-    }
-    if (columns.size() == 1
-        && columns.getFirst().type() == PackedType.FLOAT32
-        && Arrays.stream(decoded[0]).allMatch(this::isRoundedMinute)) {
-      Arrays.setAll(
-          times,
-          i -> times[i] == PackedColumn.MISSING_TIME ? times[i] : roundToMinute((double) times[i]));
     }
     return PackedColumn.ofTime(
         times,

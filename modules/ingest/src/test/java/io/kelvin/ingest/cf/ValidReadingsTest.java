@@ -354,10 +354,10 @@ class ValidReadingsTest {
         .set("valid_range", INT16, validMin, validMax);
   }
 
-  /** K1214. */
+  /** K1310. A time must not depend on the other times of its file. */
   @Test
-  void roundsFloat32TimesThatAreAllWholeMinutes() {
-    assertEquals("2026-01-02T01:00:00Z", formatLastTime(0.5, 25 / 24.0));
+  void keepsFloat32TimesThatAreNearWholeMinutes() {
+    assertEquals("2026-01-02T00:59:59.997Z", formatLastTime(0.5, 25 / 24.0));
     assertEquals("2026-01-02T00:59:59.997Z", formatLastTime(0.5001, 25 / 24.0));
   }
 
