@@ -386,6 +386,45 @@ def test_overlap_with_other_band_order_or_masks_is_a_conflict(archive: Archive, 
     archive.assert_conflict({"second": second}, "remove the 1200 readings")
 
 
+def pack_variables(series: xr.Dataset, **packings: tuple[float, float]) -> xr.Dataset:
+    """Each of `packings` is a variable's scale and offset."""
+    packed = series.copy()
+    for name, (scale, offset) in packings.items():
+        packed[name].encoding = {"dtype": "int16", "scale_factor": scale, "add_offset": offset, "_FillValue": -32768}
+    return packed
+
+
+def create_snowfall(hours: range) -> xr.Dataset:
+    """The snowfall is 0 until hour 30."""
+    bands = create_bands(hours, [0])
+    return bands.assign(snowfall=1e-3 * abs(bands.band_1) * (bands.time > TIME + np.timedelta64(30, "h")))
+
+
+OTHER_PACKINGS = {
+    "constant_variable": (
+        pack_variables(create_snowfall(EARLY), band_1=(1e-4, 0), snowfall=(1, 0)),
+        pack_variables(create_snowfall(LATE), band_1=(1.3e-4, 0), snowfall=(1.7e-8, 5e-4)),
+    ),
+    "coarse_variable": (
+        pack_variables(create_two_variables(EARLY), wind=(1, 0)),
+        pack_variables(create_two_variables(LATE), wind=(0.7, 0)),
+    ),
+    "nearly_aligned_offsets": (
+        pack_variables(create_series(EARLY), sst=(0.01, 280.1234)),
+        pack_variables(create_series(LATE), sst=(0.01, 279.9837)),
+    ),
+}
+
+
+@pytest.mark.filterwarnings("ignore:.*readings too")
+@pytest.mark.parametrize("kind", OTHER_PACKINGS)
+def test_overlap_with_other_packings_is_a_conflict(archive: Archive, kind: str) -> None:
+    """K1311."""
+    first, second = OTHER_PACKINGS[kind]
+    archive.ingest_tiles({"first": first})
+    archive.assert_conflict({"second": second}, "remove the 1200 readings")
+
+
 def add_elevation(bands: xr.Dataset) -> xr.Dataset:
     """Add a static field that has the time dimension, so that it is compared."""
     return bands.assign(elevation=xr.zeros_like(bands.band_1) + bands.lat * bands.lon)
@@ -410,6 +449,18 @@ OTHER_MEASUREMENTS = {
     "only_static_field": (
         add_elevation(create_bands(EARLY, [0])),
         mask_band(add_elevation(create_bands(LATE, [1])), "band_1", 90),
+    ),
+    "repacked_with_disjoint_masks": (
+        pack_variables(add_elevation(create_bands(EARLY, [0]).where(lambda bands: bands.lat <= 10)), band_1=(1e-4, 0)),
+        pack_variables(mask_band(add_elevation(create_bands(LATE, [1])), "band_1"), band_1=(1.3e-4, 0)),
+    ),
+    "coarse_beside_static_field": (
+        pack_variables(add_elevation(create_bands(EARLY, [0])), band_1=(1, 0)),
+        pack_variables(add_elevation(create_bands(LATE, [0]) + 0.01), band_1=(0.7, 0)),
+    ),
+    "one_step_apart_with_aligned_offsets": (
+        pack_variables(create_series(EARLY), sst=(0.01, 280)),
+        pack_variables(create_series(LATE) + 0.01, sst=(0.01, 300)),
     ),
     "complementary_classes": (
         (create_bands(EARLY, [0]) > 0).astype("f4").assign(band_2=lambda bands: 1 - bands.band_1),

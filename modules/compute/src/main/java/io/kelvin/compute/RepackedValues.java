@@ -2,6 +2,7 @@ package io.kelvin.compute;
 
 import io.kelvin.compute.ReadingSample.Reading;
 import io.kelvin.core.VariableStats;
+import io.kelvin.format.TileIndex;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.DoubleSummaryStatistics;
@@ -18,11 +19,52 @@ final class RepackedValues {
   record Summary(
       VariablePair pair,
       boolean isRepacked,
+      boolean isCoarse,
       boolean hasPartner,
       boolean hasSeveralValues,
       boolean hasInteriorValue,
       boolean hasFirstOnlyValue,
-      boolean hasSecondOnlyValue) {}
+      boolean hasSecondOnlyValue) {
+    boolean hasDifferentMasks() {
+      return hasFirstOnlyValue || hasSecondOnlyValue;
+    }
+  }
+
+  /**
+   * The greatest difference between two packings of one value.
+   *
+   * @param isCoarse whether values within it are no evidence of a repetition
+   */
+  record Tolerance(double value, boolean isCoarse) {
+    static final Tolerance EXACT = new Tolerance(0, false);
+  }
+
+  /** {@code step} is 0 for a floating-point variable. */
+  private record Packing(double step, double offset, boolean isConstant) {
+    static Packing of(String name, TileOutline outline) {
+      TileIndex view = outline.index().findView(0);
+      int column = outline.index().getColumnIndex(name);
+      return new Packing(
+          view.getPackingStep(column), view.getPackingOffset(column), outline.getRange(name) == 0);
+    }
+
+    boolean isEqualTo(Packing other) {
+      return step == other.step && (step == 0 || offset == other.offset);
+    }
+
+    /** Returns whether both round a value alike, apart from the precision of their attributes. */
+    boolean isAlignedWith(Packing other) {
+      return (float) step == (float) other.step
+          && ((float) offset == (float) other.offset
+              || Math.abs(Math.IEEEremainder((offset - other.offset) / step, 1))
+                  < MAX_STEP_FRACTION);
+    }
+
+    /** Tools that pack by the range store a constant exactly, as the offset, with the scale 1. */
+    double getRoundingStep() {
+      return isConstant && step == 1 ? 0 : step;
+    }
+  }
 
   /** Bounds the work of a probe where many readings have one latitude. */
   private static final int SAMPLE_LENGTH = 1024;
@@ -30,8 +72,8 @@ final class RepackedValues {
   /** With a greater tolerance, different measurements agree too often. */
   private static final double MAX_TOLERANCE_PER_RANGE = 0.01;
 
-  /** Two ranges that are this close to a whole number of steps apart have the same offset. */
-  private static final double MAX_STEP_FRACTION = 0.05;
+  /** Offsets that are this close to a whole number of steps apart round values alike. */
+  private static final double MAX_STEP_FRACTION = 1e-6;
 
   private static final Comparator<Reading> SEARCH_ORDER =
       Comparator.comparingDouble(Reading::timeMillis).thenComparingDouble(Reading::lat);
@@ -39,6 +81,7 @@ final class RepackedValues {
   private final VariablePair pair;
   private final double toleranceDegrees;
   private final double tolerance;
+  private final boolean isCoarse;
   private final double min;
   private final double max;
   private final ReadingSample sample = new ReadingSample(0, SAMPLE_LENGTH);
@@ -58,42 +101,43 @@ final class RepackedValues {
       VariablePair pair, TileOutline first, TileOutline second, double toleranceDegrees) {
     this.toleranceDegrees = toleranceDegrees;
     this.pair = pair;
-    tolerance = computeTolerance(pair, first, second);
+    Tolerance pairTolerance = computeTolerance(pair, first, second);
+    tolerance = pairTolerance.value();
+    isCoarse = pairTolerance.isCoarse();
     min =
         Math.min(first.getStats(pair.firstName()).min(), second.getStats(pair.secondName()).min());
     max =
         Math.max(first.getStats(pair.firstName()).max(), second.getStats(pair.secondName()).max());
   }
 
-  /** Returns 0 if the tiles pack the variable alike, or too coarsely to show a repetition. */
-  static double computeTolerance(VariablePair pair, TileOutline first, TileOutline second) {
+  /** The {@code value} is 0 if the tiles pack the variable alike. */
+  static Tolerance computeTolerance(VariablePair pair, TileOutline first, TileOutline second) {
     if (first.getRange(pair.firstName()) < 0 || second.getRange(pair.secondName()) < 0) {
-      return 0;
+      return Tolerance.EXACT;
+    }
+    Packing firstPacking = Packing.of(pair.firstName(), first);
+    Packing secondPacking = Packing.of(pair.secondName(), second);
+    if (firstPacking.isEqualTo(secondPacking)) {
+      return Tolerance.EXACT;
     }
     VariableStats firstStats = first.getStats(pair.firstName());
     VariableStats secondStats = second.getStats(pair.secondName());
-    double firstStep = getPackingStep(pair.firstName(), first);
-    double secondStep = getPackingStep(pair.secondName(), second);
-    if ((float) firstStep == (float) secondStep
-        && (firstStep == 0
-            || Math.abs(Math.IEEEremainder((firstStats.min() - secondStats.min()) / firstStep, 1))
-                < MAX_STEP_FRACTION)) {
-      return 0;
-    }
     double min = Math.min(firstStats.min(), secondStats.min());
     double max = Math.max(firstStats.max(), secondStats.max());
+    double stepSum =
+        firstPacking.isAlignedWith(secondPacking)
+            ? 0
+            : firstPacking.getRoundingStep() + secondPacking.getRoundingStep();
     // A tool may truncate instead of rounding, and unpack in float32.
-    double tolerance = firstStep + secondStep + 4 * Math.ulp((float) Math.max(-min, max));
-    return tolerance <= MAX_TOLERANCE_PER_RANGE * (max - min) ? tolerance : 0;
+    double float32Error = 4 * Math.ulp((float) Math.max(-min, max));
+    return stepSum + float32Error <= MAX_TOLERANCE_PER_RANGE * (max - min)
+        ? new Tolerance(stepSum + float32Error, false)
+        : new Tolerance(stepSum / 2 + float32Error, true);
   }
 
   /** A copy may store the values as float32. */
   static boolean areClose(double first, double second, double tolerance) {
     return (float) first == (float) second || Math.abs(first - second) <= tolerance;
-  }
-
-  private static double getPackingStep(String name, TileOutline outline) {
-    return outline.index().findView(0).getPackingStep(outline.index().getColumnIndex(name));
   }
 
   /** {@code valueBits} are those of a double. */
@@ -157,8 +201,9 @@ final class RepackedValues {
     return new Summary(
         pair,
         tolerance != 0,
+        isCoarse,
         !matchedIndices.isEmpty(),
-        hasSeveralValues(),
+        !isCoarse && hasSeveralValues(),
         hasInteriorValue(),
         missingPartnerIndices.stream()
             .anyMatch(index -> !Double.isNaN(getValue(index)) && !validPartnerIndices.get(index)),

@@ -68,7 +68,8 @@ final class VariableComparer {
   }
 
   private boolean isRepacked(String name) {
-    return RepackedValues.computeTolerance(new VariablePair(name, name), first, second) != 0;
+    return RepackedValues.computeTolerance(new VariablePair(name, name), first, second).value()
+        != 0;
   }
 
   private boolean hasMissingValue(String name) {
@@ -120,26 +121,32 @@ final class VariableComparer {
         || (!exchanged.isEmpty() && exchanged.stream().noneMatch(Summary::hasSeveralValues))) {
       return CompletableFuture.completedFuture(false);
     }
-    if (summaries.stream().anyMatch(Summary::isRepacked)) {
-      return CompletableFuture.completedFuture(summaries.stream().anyMatch(Summary::hasPartner));
-    }
     List<Summary> confirmed = summaries.stream().filter(Summary::hasSeveralValues).toList();
     List<Summary> unconfirmed = summaries.stream().filter(it -> !it.hasSeveralValues()).toList();
-    if (confirmed.isEmpty()
-        || unconfirmed.stream().anyMatch(it -> it.hasFirstOnlyValue() && it.hasSecondOnlyValue())) {
+    if (confirmed.isEmpty()) {
+      return CompletableFuture.completedFuture(hasOneRepackedValue());
+    }
+    if (unconfirmed.stream().anyMatch(it -> it.hasFirstOnlyValue() && it.hasSecondOnlyValue())) {
       return CompletableFuture.completedFuture(false);
     }
-    if (unconfirmed.stream().noneMatch(it -> it.hasFirstOnlyValue() || it.hasSecondOnlyValue())) {
+    if (unconfirmed.stream().noneMatch(it -> it.hasDifferentMasks() || it.isCoarse())) {
       return CompletableFuture.completedFuture(true);
     }
-    // One tile only lacks values of the other, so the equal variables decide, unless all are
-    // static.
+    // One tile only lacks values or precision that the other has, so the equal variables decide,
+    // unless all are static.
     return AsyncLoop.runInOrder(
             confirmed.stream().limit(MAX_SERIES_VARIABLE_COUNT).map(Summary::pair).toList(),
             pair ->
                 findTimeVariation(firstReader, pair.firstName())
                     .thenCompose(_ -> findTimeVariation(secondReader, pair.secondName())))
         .thenApply(_ -> hasTimeVariation);
+  }
+
+  /** Returns whether all partners have one value within the packings, as at a dry midnight. */
+  private boolean hasOneRepackedValue() {
+    return summaries.stream().anyMatch(it -> it.isRepacked() && it.hasPartner())
+        && summaries.stream()
+            .noneMatch(it -> it.hasPartner() ? it.isCoarse() : it.hasDifferentMasks());
   }
 
   private CompletableFuture<Void> findTimeVariation(StoredTileReader reader, String name) {

@@ -107,9 +107,10 @@ final class VariableMatcher {
             .mapToDouble(
                 name ->
                     RepackedValues.computeTolerance(
-                        new VariablePair(name, secondName),
-                        firstReader.getOutline(),
-                        secondReader.getOutline()))
+                            new VariablePair(name, secondName),
+                            firstReader.getOutline(),
+                            secondReader.getOutline())
+                        .value())
             .toArray();
     long[] commonProbes = new long[firstNames.size()];
     long[] equalProbes = new long[firstNames.size()];

@@ -308,6 +308,11 @@ public final class TileIndex {
     return converter.type().isFloatingPoint() ? 0 : Math.abs(converter.scale());
   }
 
+  /** Returns the value that the column's packed 0 decodes to. */
+  public double getPackingOffset(int column) {
+    return getConverter(column).offset();
+  }
+
   /**
    * Returns whether the column's decoded type is float32, which that of unscaled integers is not.
    */
