@@ -235,9 +235,10 @@ record StatedPacking(LayoutRequest request, GdalMetadata metadata, PackedType ty
 
   /** The collection supplies a factor or an offset that the item omits. */
   private boolean hasCompleteScaling(Statements.@Nullable Band band, int index) {
-    return band == null || findScale(band, index) == null
-        ? metadata.hasOwnScaling(index)
-        : band.scale() != null && band.offset() != null;
+    if (band == null || findScale(band, index) == null) {
+      return metadata.hasOwnScaling(index);
+    }
+    return band.scale() != null && band.offset() != null;
   }
 
   /**
