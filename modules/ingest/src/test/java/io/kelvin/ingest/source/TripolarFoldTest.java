@@ -224,7 +224,8 @@ class TripolarFoldTest {
                 "u",
                 shape,
                 IntStream.range(0, stepCount * lats.length)
-                    .mapToDouble(cell -> lats[cell % lats.length] + 1 + cell / lats.length))));
+                    .mapToDouble(
+                        cell -> lats[cell % lats.length] + 1 + Math.floorDiv(cell, lats.length)))));
   }
 
   /** K1315. */
