@@ -39,3 +39,17 @@ def test_text_times_need_a_zone_beside_that_of_the_file(
     file.time.attrs["time_zone"] = zone
     file.to_netcdf(path)
     assert query_maximum(cluster_directory, path, "time") == expected_seconds
+
+
+def test_removed_values_are_warnings(cluster_directory: Path, tmp_path: Path) -> None:
+    anomaly = ("point", [-0.5, 0.25, 0.5, 1.5], {"valid_min": 0.0})
+    variables = {"lat": ("point", [1.0, 2.0, 3.0, float("nan")]), "lon": ("point", [1.0, 2.0, 3.0, 4.0])}
+    for day in (1, 2):
+        file = xr.Dataset({**variables, "anomaly": anomaly}, attrs={"time_coverage_start": f"2026-01-0{day}"})
+        file.to_netcdf(tmp_path / f"{day}.nc")
+    with pytest.warns(UserWarning, match="valid") as records:
+        kelvin.connect(cluster_directory).ingest("removed_values", tmp_path)
+    assert [(str(record.message), record.filename) for record in records if record.category is UserWarning] == [
+        ("2 reading(s) have no valid lat, lon or time", __file__),
+        ("2 value(s) of anomaly are outside its valid range", __file__),
+    ]

@@ -4,6 +4,8 @@ import json
 import os
 import subprocess
 import tempfile
+import warnings
+from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
@@ -43,6 +45,19 @@ def _read_notes(error_output: Iterable[str], progress_bar: tqdm) -> str:
         else:
             notes.append(line)
     return "".join(notes)
+
+
+def _warn_of_removed_values(acknowledgements: Iterable[Acknowledgement]) -> None:
+    """Issue the counts of the command's summary, which `--json` omits, for the caller of the public method."""
+    removed_counts: Counter[str] = Counter()
+    invalid_coordinate_count = 0
+    for acknowledgement in acknowledgements:
+        removed_counts.update(acknowledgement.removed_by_range_counts)
+        invalid_coordinate_count += acknowledgement.invalid_coordinate_count
+    if invalid_coordinate_count:
+        warnings.warn(f"{invalid_coordinate_count} reading(s) have no valid lat, lon or time", stacklevel=4)
+    for name, count in sorted(removed_counts.items()):
+        warnings.warn(f"{count} value(s) of {name} are outside its valid range", stacklevel=4)
 
 
 def run_ingest(
@@ -98,6 +113,7 @@ def run_ingest(
             f" and {len(failures)} failed; repeat the call for the others. {''.join([*crash_lines, notes]).strip()}"
         )
     issue_warnings(notes)
+    _warn_of_removed_values(acknowledgements)
     if failures:
         raise IngestError(failures, acknowledgements)
     return acknowledgements
