@@ -16,6 +16,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads all values of one variable, with their packing.
@@ -23,13 +24,16 @@ import java.util.stream.IntStream;
  * @param packings one for the whole variable, or one for each of its components
  * @param isUnsignedImplied whether only the file's valid range makes the values unsigned
  * @param rangeOrigin decides how the valid range is checked against the values
+ * @param validDefaultFill NetCDF's default fill value, if it is declared to be a valid value. It is
+ *     among the missing values of {@code packings}, from which {@link #read} removes it
  */
 record ColumnReader(
     SourceVariable variable,
     PackedType type,
     List<Packing> packings,
     boolean isUnsignedImplied,
-    RangeOrigin rangeOrigin) {
+    RangeOrigin rangeOrigin,
+    @Nullable Number validDefaultFill) {
   enum RangeOrigin {
     USER,
     COORDINATE_ATTRIBUTES,
@@ -52,7 +56,7 @@ record ColumnReader(
       boolean isCoordinate) {
     if (variable.storage().isDecoded()) {
       return new ColumnReader(
-          variable, variable.type(), List.of(Packing.IDENTITY), false, RangeOrigin.USER);
+          variable, variable.type(), List.of(Packing.IDENTITY), false, RangeOrigin.USER, null);
     }
     try {
       variable.storage().checkSupported();
@@ -77,7 +81,8 @@ record ColumnReader(
               ? RangeOrigin.USER
               : isCoordinate
                   ? RangeOrigin.COORDINATE_ATTRIBUTES
-                  : RangeOrigin.MEASUREMENT_ATTRIBUTES);
+                  : RangeOrigin.MEASUREMENT_ATTRIBUTES,
+          findValidDefaultFill(variable, attributes, overrides, isCoordinate));
     } catch (KelvinException e) {
       throw Failures.addContext(
           "variable " + variable + (isCoordinate ? "" : " (--variables can leave it out)"), e);
@@ -109,6 +114,57 @@ record ColumnReader(
     return values;
   }
 
+  /**
+   * Returns NetCDF's default fill value if {@code variable} is a plain HDF5 dataset that does not
+   * declare it as missing, and whose valid range includes it; otherwise null. A limit that is open
+   * or beyond the type only disables a range, and so declares nothing.
+   */
+  private static @Nullable Number findValidDefaultFill(
+      SourceVariable variable,
+      PackingAttributes attributes,
+      Overrides overrides,
+      boolean isCoordinate) {
+    PackedType type = variable.type();
+    Number fill = MissingValues.getDefaultFillValue(type);
+    if (!variable.storage().isPlainHdf5()
+        || type.isFloatingPoint()
+        || type.getByteCount() == Long.BYTES
+        || !getContainerFillValues(variable, attributes.getType()).contains(fill)
+        || fill.equals(variable.storage().getContainerFillValue())) {
+      return null;
+    }
+    boolean isUnsigned = IntegerTypes.isUnsigned(type);
+    for (Packing packing : attributes.createPackings(List.of(), overrides, isCoordinate)) {
+      Number limit = isUnsigned ? packing.packedRange().max() : packing.packedRange().min();
+      if (limit == null
+          || !IntegerTypes.canRepresent(type, limit.doubleValue())
+          || (isUnsigned
+              ? limit.longValue() < fill.longValue()
+              : limit.longValue() > fill.longValue())
+          || hasMissingValue(packing, fill)) {
+        return null;
+      }
+    }
+    return fill;
+  }
+
+  private static boolean hasMissingValue(Packing packing, Number value) {
+    return packing.missingValues().stream()
+        .anyMatch(missingValue -> missingValue.doubleValue() == value.doubleValue());
+  }
+
+  private static Packing removeMissingValue(Packing packing, Number value) {
+    return packing.withMissingValues(
+        packing.missingValues().stream()
+            .filter(missingValue -> missingValue.doubleValue() != value.doubleValue())
+            .toArray(Number[]::new));
+  }
+
+  private static boolean hasWrittenValue(NumericArray array, BitSet unwritten, Number value) {
+    return IntStream.range(0, array.getLength())
+        .anyMatch(index -> !unwritten.get(index) && array.getNumber(index).equals(value));
+  }
+
   /** In such a variable the default fill value, the first and last bit, is an ordinary value. */
   private static boolean hasFlagInSignBit(SourceVariable variable) {
     int byteCount = variable.type().getByteCount();
@@ -119,9 +175,14 @@ record ColumnReader(
 
   /** Returns {@code whole}, the result of {@link #read}, with the packing of {@code component}. */
   PackedColumn selectPacking(PackedColumn whole, int component) {
-    return packings.size() == 1
-        ? whole
-        : whole.withPacking(RangeUnits.addTolerance(packings.get(component)));
+    if (packings.size() == 1) {
+      return whole;
+    }
+    Packing packing = RangeUnits.addTolerance(packings.get(component));
+    return whole.withPacking(
+        validDefaultFill == null || hasMissingValue(whole.packing(), validDefaultFill)
+            ? packing
+            : removeMissingValue(packing, validDefaultFill));
   }
 
   /** Returns the reader whose decoded values are {@code factor} times those of this one. */
@@ -138,7 +199,8 @@ record ColumnReader(
             .withUnpackedRange(
                 min == null ? null : min.doubleValue() * factor,
                 max == null ? null : max.doubleValue() * factor);
-    return new ColumnReader(variable, type, List.of(multiplied), isUnsignedImplied, rangeOrigin);
+    return new ColumnReader(
+        variable, type, List.of(multiplied), isUnsignedImplied, rangeOrigin, validDefaultFill);
   }
 
   String getUnits() {
@@ -156,6 +218,10 @@ record ColumnReader(
       BitSet unwritten = variable.storage().read(array, variable.getShape());
       Packing packing =
           RangeUnits.addTolerance(RangeUnits.resolveUnits(packings.getFirst(), array, unwritten));
+      // A variable without that value keeps its packing, and so its tile keeps its content hash.
+      if (validDefaultFill != null && hasWrittenValue(array, unwritten, validDefaultFill)) {
+        packing = removeMissingValue(packing, validDefaultFill);
+      }
       PackedColumn column =
           new PackedColumn(
               variable.getName(), getUnits(), type, array.values(), Strides.PER_TILE, packing);
@@ -189,12 +255,10 @@ record ColumnReader(
     if (type.isFloatingPoint()
         || !packing.packedRange().equals(Packing.ValidRange.UNBOUNDED)
         || !packing.unpackedRange().equals(Packing.ValidRange.UNBOUNDED)
-        || packing.missingValues().stream()
-            .anyMatch(value -> value.doubleValue() == fill.doubleValue())) {
+        || hasMissingValue(packing, fill)) {
       return;
     }
-    if (IntStream.range(0, array.getLength())
-        .anyMatch(index -> !unwritten.get(index) && array.getNumber(index).equals(fill))) {
+    if (hasWrittenValue(array, unwritten, fill)) {
       throw Failures.createInvalid(
           "it is partly written, so its value %s may be NetCDF's padding; give --fill %s=%s if it is, or else --valid-range %s=MIN:MAX"
               .formatted(fill, variable, fill, variable));

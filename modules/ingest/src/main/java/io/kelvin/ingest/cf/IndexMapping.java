@@ -77,6 +77,11 @@ record IndexMapping(List<Dimension> sources, Dimension target, Supplier<long[]> 
     }
 
     @Override
+    public boolean isPlainHdf5() {
+      return source.storage().isPlainHdf5();
+    }
+
+    @Override
     public BitSet read(NumericArray output, long[] shape) {
       NumericArray input = NumericArray.allocate(output.type(), source.getElementCount());
       BitSet unwrittenInput = source.storage().read(input, source.getShape());

@@ -21,6 +21,7 @@ final class DatasetStorage implements ArrayStorage {
   private final PackedType type;
   private final int width;
   private final ByteOrder order;
+  private final boolean isPlainHdf5;
   private @Nullable ArrayStorage layout;
 
   /** Values inside the object header, or none at all if {@code data} is null. */
@@ -51,13 +52,20 @@ final class DatasetStorage implements ArrayStorage {
       Dataspace space,
       PackedType type,
       int width,
-      ByteOrder order) {
+      ByteOrder order,
+      boolean isPlainHdf5) {
     this.file = file;
     this.header = header;
     this.space = space;
     this.type = type;
     this.width = width;
     this.order = order;
+    this.isPlainHdf5 = isPlainHdf5;
+  }
+
+  @Override
+  public boolean isPlainHdf5() {
+    return isPlainHdf5;
   }
 
   @Override

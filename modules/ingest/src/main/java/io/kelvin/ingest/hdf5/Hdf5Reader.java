@@ -42,6 +42,11 @@ public final class Hdf5Reader {
       return space.shape().length > 0 && attributes.getText("CLASS").equals("DIMENSION_SCALE");
     }
 
+    /** Every array of a NetCDF-4 file is a dimension scale or lists some, also in no-fill mode. */
+    boolean isPlainHdf5() {
+      return space.shape().length > 0 && !isScale() && !attributes.contains("DIMENSION_LIST");
+    }
+
     boolean hasMeaningfulName() {
       return !GENERATED_NAME.matcher(name).matches();
     }
@@ -163,7 +168,14 @@ public final class Hdf5Reader {
                     createText(dataset, getDimensions(dataset, unlimitedLengths))));
           } else {
             DatasetStorage storage =
-                new DatasetStorage(file, dataset.header, dataset.space, type, 1, datatype.order());
+                new DatasetStorage(
+                    file,
+                    dataset.header,
+                    dataset.space,
+                    type,
+                    1,
+                    datatype.order(),
+                    dataset.isPlainHdf5());
             variables.add(
                 new SourceVariable(
                     path,
@@ -272,7 +284,13 @@ public final class Hdf5Reader {
         dimensions,
         width,
         new DatasetStorage(
-            file, dataset.header, dataset.space, PackedType.UINT8, width, datatype.order()),
+            file,
+            dataset.header,
+            dataset.space,
+            PackedType.UINT8,
+            width,
+            datatype.order(),
+            dataset.isPlainHdf5()),
         bytes -> attributeReader.readString(new Cursor(file, bytes), datatype));
   }
 

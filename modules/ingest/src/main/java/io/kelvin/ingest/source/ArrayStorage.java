@@ -21,6 +21,11 @@ public interface ArrayStorage {
     return null;
   }
 
+  /** Returns whether the values are an HDF5 dataset that no NetCDF library can have created. */
+  default boolean isPlainHdf5() {
+    return false;
+  }
+
   /**
    * Reads the values, in row-major order, into a {@code target} of the given {@code shape}.
    *
