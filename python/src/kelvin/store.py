@@ -1,6 +1,7 @@
 """A read-only Zarr store that fetches the chunks of a result when they are read."""
 
 import asyncio
+import json
 from collections.abc import AsyncIterator, Iterable, Mapping
 from functools import partial
 from typing import NoReturn
@@ -81,13 +82,24 @@ class ResultStore(Store):
     def list_dir(self, prefix: str) -> AsyncIterator[str]:
         _raise_unsupported("list_dir")
 
+    def _create_chunk_headers(self, key: str) -> dict[str, str]:
+        """State the chunk shape that `key` assumes. A query that runs again after a restore can get another one."""
+        array_metadata = self._metadata_objects.get(f"{key.rpartition('/')[0]}/zarr.json")
+        if array_metadata is None:
+            return {}
+        chunk_shape = json.loads(array_metadata)["chunk_grid"]["configuration"]["chunk_shape"]
+        return {"Kelvin-Chunk-Shape": ",".join(map(str, chunk_shape))}
+
     def _fetch_chunk(self, key: str) -> bytes | None:
         """Return None for an empty chunk. Wait beyond the retry timeout while lost slices are recomputed."""
         path = f"{self._query_path}/result.zarr/{key}"
+        headers = self._create_chunk_headers(key)
         retry, is_last_attempt = self._transport.create_retry(), False
         while True:
             try:
-                return self._transport.request_parsed(partial(_parse_chunk, key), "GET", path, retry=retry)
+                return self._transport.request_parsed(
+                    partial(_parse_chunk, key), "GET", path, retry=retry, extra_headers=headers
+                )
             except KelvinError as error:
                 if error.code not in TRANSIENT_CODES:
                     raise

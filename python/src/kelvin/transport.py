@@ -8,7 +8,7 @@ import ssl
 import threading
 import time
 import uuid
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple, TypeVar
 from urllib.parse import urlsplit
@@ -143,12 +143,13 @@ class Transport:
         wait_seconds: float = 0,
         retry: Retry | None = None,
         idempotency_key: str | None = None,
+        extra_headers: Mapping[str, str] | None = None,
     ) -> Parsed:
         """Send a request until it gets a definite reply. The server may hold it for `wait_seconds`.
 
         `parse_response` raises the code "unavailable" for a truncated or altered response, which causes a retry.
         """
-        headers = {"Authorization": f"Bearer {self.token}", "Kelvin-Allow-Redirect": "true"}
+        headers = {"Authorization": f"Bearer {self.token}", "Kelvin-Allow-Redirect": "true", **(extra_headers or {})}
         if method != "GET":
             headers |= {"Idempotency-Key": idempotency_key or uuid.uuid4().hex, "Content-Type": "application/json"}
         retry = retry or self.create_retry()

@@ -11,11 +11,13 @@ import io.kelvin.transport.http.HttpResponse;
 import io.kelvin.transport.http.RangeResponses;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
 
 /**
@@ -25,6 +27,7 @@ import java.util.zip.CRC32C;
 public final class ChunkResponses {
   private static final String KEY_HEADER = "Kelvin-Chunk-Key";
   private static final String ALLOW_REDIRECT_HEADER = "Kelvin-Allow-Redirect";
+  private static final String SHAPE_HEADER = "Kelvin-Chunk-Shape";
 
   private ChunkResponses() {}
 
@@ -52,9 +55,35 @@ public final class ChunkResponses {
     return "true".equals(request.getHeader(ALLOW_REDIRECT_HEADER)) && !isFromGdal(request);
   }
 
-  /** Returns the headers that keep {@link #allowsRedirect} true of a request at the leader. */
+  /**
+   * Returns the headers that {@link #allowsRedirect} and {@link #checkChunkShape} need at the
+   * leader.
+   */
   public static Map<String, String> getForwardedHeaders(HttpRequest request) {
-    return allowsRedirect(request) ? Map.of(ALLOW_REDIRECT_HEADER, "true") : Map.of();
+    Map<String, String> headers = new HashMap<>();
+    if (allowsRedirect(request)) {
+      headers.put(ALLOW_REDIRECT_HEADER, "true");
+    }
+    String expectedShape = request.getHeader(SHAPE_HEADER);
+    if (expectedShape != null) {
+      headers.put(SHAPE_HEADER, expectedShape);
+    }
+    return headers;
+  }
+
+  /**
+   * Throws {@code conflict} if {@code request} expects another chunk shape than {@code shape}. A
+   * query that runs again after a restore can get another one, in which a key names other cells.
+   */
+  public static void checkChunkShape(HttpRequest request, List<Integer> shape) {
+    String expectedShape = request.getHeader(SHAPE_HEADER);
+    String actualShape = shape.stream().map(String::valueOf).collect(Collectors.joining(","));
+    if (expectedShape != null && !expectedShape.equals(actualShape)) {
+      throw new KelvinException(
+          ErrorCode.CONFLICT,
+          "the array's chunk shape is %s, not %s, as when its query has run again after a restore; open the result again"
+              .formatted(Json.describe(actualShape), Json.describe(expectedShape)));
+    }
   }
 
   /** Redirects to the first of the URLs of the chunk's slice pack, and lists the others. */

@@ -801,6 +801,31 @@ class HttpApiTest {
   }
 
   @Test
+  void chunkRequestWithAnotherChunkShapeGets409FromEveryCoordinator() {
+    headers.put("Kelvin-Allow-Redirect", "true");
+    TestQuery query = submitQuery();
+    cluster.await(query.finish(1, query.writeSlice(0, compute, storage), query.writeSlice(1)));
+    String arrayPath = getPath(query) + "/result.zarr/sst_max/";
+    Map<String, Object> chunkGrid =
+        Json.getObject(getJson(200, "GET", arrayPath + "zarr.json", ""), "chunk_grid");
+    String shape =
+        String.valueOf(Json.getObject(chunkGrid, "configuration").get("chunk_shape"))
+            .replaceAll("[^0-9,]", "");
+    Map<String, Integer> statusesByKey = Map.of("c.0.0", 302, "c.0.1", 404, "c.99.99", 404);
+    for (var handler : handlers) {
+      for (String expectedShape : List.of(shape, shape + "0")) {
+        headers.put("Kelvin-Chunk-Shape", expectedShape);
+        statusesByKey.forEach(
+            (key, status) -> {
+              HttpRequest request = HttpRequest.of("GET", arrayPath + key, headers, new byte[0]);
+              int expectedStatus = expectedShape.equals(shape) ? status : 409;
+              assertEquals(expectedStatus, cluster.await(handler.handle(request)).status(), key);
+            });
+      }
+    }
+  }
+
+  @Test
   void relaysConcurrentChunksFromAnotherNodeAfterLongRecomputation() {
     TestQuery query = submitQuery();
     cluster.await(query.finish(1, query.writeSlice(0, compute, storage), query.writeSlice(1)));

@@ -148,10 +148,23 @@ public final class ResultSchema {
 
   /** Returns the stand-in for the absent chunk {@code key}, if its empty cells are 0. */
   public Optional<ZeroChunk> findZeroChunk(String key) {
-    return arrays.stream()
-        .filter(array -> array.fillValue() == 0 && key.startsWith(array.name() + CHUNK_PREFIX))
-        .findFirst()
+    return findArray(key)
+        .filter(array -> array.fillValue() == 0)
         .map(array -> ZeroChunk.forArray(describeArray(array)));
+  }
+
+  /** Returns the chunk shape of the array that has the chunk {@code key}, whatever its indices. */
+  public Optional<List<Integer>> findChunkShape(String key) {
+    return findArray(key)
+        .map(
+            array ->
+                describeArray(array).dimensions().stream().map(Dimension::chunkLength).toList());
+  }
+
+  private Optional<ResultArray> findArray(String chunkKey) {
+    return arrays.stream()
+        .filter(array -> chunkKey.startsWith(array.name() + CHUNK_PREFIX))
+        .findFirst();
   }
 
   /** Returns the block of a key that {@link #getChunkKey} can return, and else nothing. */

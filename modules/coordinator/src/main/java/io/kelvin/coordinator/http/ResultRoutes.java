@@ -227,6 +227,9 @@ final class ResultRoutes {
     return getSchema(record.getSpec(), record.getShape())
         .thenComposeAsync(
             schema -> {
+              schema
+                  .findChunkShape(key)
+                  .ifPresent(shape -> ChunkResponses.checkChunkShape(call.request(), shape));
               OptionalInt block = schema.findBlock(key);
               return block.isPresent()
                   ? CompletableFuture.completedFuture(

@@ -66,12 +66,13 @@ paths:
   /v1/queries/{id}/result.zarr/{key}:
     get:
       summary: Get one object of the result's Zarr store
-      description: A chunk gets 404 only if its cells are empty; 409 means that there is no result.
+      description: A chunk gets 404 only if its cells are empty; 409 means that there is no result, or none with the expected chunk shape.
       x-role: query
       parameters:
         - $ref: "#/components/parameters/QueryId"
         - {name: key, in: path, required: true, description: May contain slashes, schema: {type: string}}
         - {name: Kelvin-Allow-Redirect, in: header, description: Whether a chunk may get 302, schema: {type: boolean, default: false}}
+        - {name: Kelvin-Chunk-Shape, in: header, description: "The array's chunk_shape in the reader's metadata, such as 256,256", schema: {type: string}}
         - {name: Range, in: header, description: One range of bytes, schema: {type: string}}
       responses:
         "200": {$ref: "#/components/responses/Bytes"}
