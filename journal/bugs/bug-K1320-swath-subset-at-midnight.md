@@ -7,5 +7,5 @@
   The file is refused with `--time /time` and `--time @start`. The same holds for concatenated swaths, and for an orbit whose coverage starts on the next day.
   Dropping the exemption altogether would have refused daily curvilinear grids and station files whose coverage starts at their first observation.
 - **Cost.** Such a daily file with a short coverage, or with a later start and no end, needs `--time time`.
-- **Limit.** xarray's copy of the group `PRODUCT` has no global attributes. Without `delta_time` it declares only the midnight, and is read at it.
+- **Limit.** xarray's copy of the group `PRODUCT` has no global attributes. [K1345](bug-K1345-tropomi-copy-at-midnight.md) covers it.
 - **Test.** The cases of `layout-cases.jsonl` with the date 2019-03-11, in `LayoutCasesTest`.

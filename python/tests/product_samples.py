@@ -143,7 +143,7 @@ SAMPLES = {
         "Sentinel-5P/TROPOMI/7293",
     ),
     "tropomi_from_xarray": Sample(
-        ("Sentinel-5P TROPOMI without global attributes",),
+        ("Sentinel-5P TROPOMI without global attributes", "Sentinel-5P TROPOMI dimensions"),
         {
             **create_tropomi_swath("", TROPOMI_OFFSET),
             "scanline": Variable("scanline"),

@@ -142,6 +142,33 @@ def test_complete_packing_needs_no_available_collection(
     assert cluster.run_command("ingest", dataset, "--stac", url, *flags)[0]["version"] == tile["version"]
 
 
+def test_file_nodata_of_item_precedes_nodata_of_collection(
+    cluster: LocalCluster, client: kelvin.Client, server: FileServer
+) -> None:
+    """K1348."""
+    write_raster(server.directory / "download/0", 10)
+    url = write_item_in_collection(server, {"raster:scale": 2, "raster:offset": 0, "file:nodata": [10]}, {"nodata": 7})
+    (tile,) = cluster.run_command("ingest", "file_nodata", "--stac", url)
+    assert sum(sum_by_day(client, "file_nodata", "band_1").values()) == 0
+    server.faults["/c.json"] = [503] * 100
+    assert cluster.run_command("ingest", "file_nodata", "--stac", url)[0]["version"] == tile["version"]
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, reason="K1349: an absent collection's nodata value is lost")
+def test_absent_collection_keeps_its_nodata_beside_a_fill_flag(
+    cluster: LocalCluster, client: kelvin.Client, server: FileServer
+) -> None:
+    write_raster(server.directory / "download/0", 10)
+    url = write_item_in_collection(server, {"raster:scale": 2, "raster:offset": 0}, {"nodata": 10})
+    arguments = ("ingest", "absent_nodata", "--stac", url, "--fill", "7", "--replace")
+    cluster.run_command(*arguments)
+    expected_sums = sum_by_day(client, "absent_nodata", "band_1")
+    server.faults["/c.json"] = [404] * 100
+    cluster.run_command(*arguments)
+    if sum_by_day(client, "absent_nodata", "band_1") != expected_sums:
+        pytest.fail("the collection's nodata value counts as data")
+
+
 def test_scale_of_asset_applies_beyond_its_list_of_bands(client: kelvin.Client, server: FileServer) -> None:
     write_raster(server.directory / "download/0", 10, 10, 10)
     client.ingest("unlisted", stac=write_item(server, 0, bands=[{"name": "a"}, {"name": "b"}], **{"raster:scale": 2}))

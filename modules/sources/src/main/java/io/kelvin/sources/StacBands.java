@@ -331,11 +331,20 @@ record StacBands(
     return merged;
   }
 
-  /** Takes each field from the first of {@code objects} in which it is not null. */
+  /**
+   * Takes each field from the first of {@code objects} in which it is not null. {@code file:nodata}
+   * counts as {@code nodata}.
+   */
   private static Map<String, Object> mergeFields(List<Map<String, Object>> objects) {
     Map<String, Object> fields = new HashMap<>();
-    // Unlike put, putIfAbsent also replaces a null.
-    objects.forEach(object -> object.forEach(fields::putIfAbsent));
+    for (Map<String, Object> object : objects) {
+      // Unlike put, putIfAbsent also replaces a null.
+      object.forEach(fields::putIfAbsent);
+      Object fileNodata = object.get("file:nodata");
+      if (fileNodata != null) {
+        fields.putIfAbsent("nodata", fileNodata);
+      }
+    }
     return fields;
   }
 

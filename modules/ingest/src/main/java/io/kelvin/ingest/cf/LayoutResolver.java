@@ -241,6 +241,9 @@ public final class LayoutResolver {
                 isFromProfile,
                 isFromProfile && hasMidnightReference);
       }
+      if (choice.isSettled() && time == null && hasMidnightReference) {
+        choice = times.checkMissingOffsets(choice.candidates().getFirst());
+      }
       if (choice.isSettled() && time == null) {
         choice = new TimePeriods(file, space).checkDeclared(choice.candidates().getFirst());
       }

@@ -202,6 +202,25 @@ final class TimeAlternatives {
     return isPerGranule ? Choice.of(sum) : createAmbiguity(List.of(sum), List.of(reference));
   }
 
+  /**
+   * Refuses {@code time} if it is only the reference midnight of its product. {@link #isStartRival}
+   * decides for a file with a start attribute.
+   */
+  Choice<TimeExpression> checkMissingOffsets(TimeExpression time) {
+    TimeRule rule = rules.createRule(time);
+    if (time.hasStart()
+        || rule.inputs().size() != 1
+        || file.findUsableStart().filter(FileTime::isStartAttribute).isPresent()
+        || !equality.isAtMidnight(rule)) {
+      return Choice.of(time);
+    }
+    return new Choice<>(
+        List.of(time),
+        ("the time is ambiguous: %s is the reference midnight of its product, and the file lacks"
+                + " the offsets from it; keep them in the subset, or give --time INSTANT")
+            .formatted(time));
+  }
+
   /** The reference may have been rounded to seconds. */
   private static boolean includesOffset(double referenceMillis, double sumMillis) {
     double offsetMillis = sumMillis - referenceMillis;

@@ -212,12 +212,12 @@ record StatedPacking(LayoutRequest request, GdalMetadata metadata, PackedType ty
     Statements.Band band = findBand(index).orElse(null);
     boolean isScalingStated = band != null && findScale(band, index) != null;
     boolean isScalingKnown = hasHigherScale || hasCompleteScaling(band, index);
-    boolean isFillKnown = hasHigherFill || (band != null && !band.fillValues().isEmpty());
+    boolean isFillStated = band != null && !band.fillValues().isEmpty();
     List<String> remedies = new ArrayList<>();
     if (!isScalingKnown && (isScalingStated || !type.isFloatingPoint())) {
       remedies.add("--scale FACTOR[:OFFSET] (--scale 1 for no scaling)");
     }
-    if (!isFillKnown && !metadata.hasNodata(index)) {
+    if (!isFillStated && !hasHigherFill && !metadata.hasNodata(index)) {
       remedies.add("--fill NUMBER (--fill nan for none)");
     }
     String problem =
@@ -228,8 +228,12 @@ record StatedPacking(LayoutRequest request, GdalMetadata metadata, PackedType ty
     }
     if (!isScalingKnown) {
       warnings.accept(problem + "; its floating-point values are read unscaled");
-    } else if (!isFillKnown) {
-      warnings.accept(problem + "; only the file's nodata value applies");
+    } else if (!isFillStated) {
+      warnings.accept(
+          problem
+              + (hasHigherFill
+                  ? "; only the given fill values and the file's nodata value apply"
+                  : "; only the file's nodata value applies"));
     }
   }
 

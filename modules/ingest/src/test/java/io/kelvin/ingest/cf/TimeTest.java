@@ -215,6 +215,29 @@ class TimeTest {
     assertTimes(createTropomiRows(seconds, offsetMillis), expected);
   }
 
+  private static MemoryFile createTropomiWithoutOffsets(double seconds) {
+    return new MemoryFile()
+        .add("/lat", "time=1 y=2 x=2")
+        .add("/lon", "time=1 y=2 x=2")
+        .add("/scanline", "y=2")
+        .add("/ground_pixel", "x=2")
+        .add("/time", "time=1", seconds)
+        .set("units", "seconds since 2010-01-01")
+        .add("/no2", "time=1 y=2 x=2");
+  }
+
+  /** K1345. */
+  @Test
+  void refusesTropomiMidnightWithoutOffsets() {
+    MemoryFile file = createTropomiWithoutOffsets(86_400);
+    assertRefused(file::read, "reference midnight", "--time /time");
+    assertEquals("2010-01-02T00:00:00Z", formatTimes(file.read("--time", "/time")).getFirst());
+    String start = "2010-01-02T10:38:29Z";
+    assertEquals(start, formatTimes(file.read("--time", start)).getFirst());
+    assertEquals(
+        "2010-01-02T01:00:00Z", formatTimes(createTropomiWithoutOffsets(90_000).read()).getFirst());
+  }
+
   @Test
   void readsTropomiTimePerRowThatIncludesOffset() {
     MemoryFile file =

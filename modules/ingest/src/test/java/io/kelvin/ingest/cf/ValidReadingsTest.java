@@ -18,6 +18,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.kelvin.core.KelvinException;
+import io.kelvin.fakes.KnownBugs;
 import io.kelvin.format.PackedType;
 import io.kelvin.format.TileData;
 import io.kelvin.ingest.Readings;
@@ -26,6 +27,8 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** No limit of a range or of a position removes a valid reading, and codes stay missing. */
 class ValidReadingsTest {
@@ -139,6 +142,36 @@ class ValidReadingsTest {
     TileData track = createTrack(-179.98, -179.99, -180, -180.01, -180.02).read();
     assertEquals(179.98, decode(track, "lon")[4], 1e-4);
     assertEquals(159.99, decode(createTrack(-200, -200.01, -200).read(), "lon")[1], 1e-4);
+  }
+
+  @Test
+  void refusesDistantLongitudeCodes() {
+    double[] lons = new SplittableRandom(0).doubles(300, 5, 30).toArray();
+    lons[10] = -327.68;
+    lons[20] = -300;
+    double longitude = decode(createTrack(lons).read(), "lon")[10];
+    KnownBugs.expectFailure(
+        "K1347", Math.abs(longitude - 32.32) < 1e-3, "the code -327.68 is read as a longitude");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "INT8, -127, 127",
+    "UINT8, 0, 254",
+    "INT32, -2147483646, 2147483646",
+    "UINT32, 0, 4294967290"
+  })
+  void refusesRangeOfOtherRepackedTypes(PackedType type, double minValue, double maxValue) {
+    double[] values = new double[80];
+    Arrays.setAll(values, index -> Math.rint(minValue + (maxValue - minValue) * (index / 79.0)));
+    MemoryFile file =
+        MemoryFile.createPoints(values.length)
+            .add("/v", "n=80", type, values)
+            .set("scale_factor", FLOAT64, 0.01)
+            .set("valid_range", type, minValue, values[48]);
+    long missingCount = Arrays.stream(decode(file.read(), "v")).filter(Double::isNaN).count();
+    KnownBugs.expectFailure(
+        "K1347", missingCount == 31, "the stale range of a repacked " + type + " removes values");
   }
 
   /** K1318. */

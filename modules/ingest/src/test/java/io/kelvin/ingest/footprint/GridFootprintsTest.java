@@ -3,6 +3,7 @@ package io.kelvin.ingest.footprint;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 
 import io.kelvin.core.FootprintColumns;
+import io.kelvin.fakes.KnownBugs;
 import io.kelvin.format.PackedColumn;
 import io.kelvin.format.PackedType;
 import io.kelvin.format.Packing;
@@ -10,6 +11,7 @@ import io.kelvin.format.Shape;
 import io.kelvin.format.Strides;
 import io.kelvin.format.TileData;
 import java.util.Arrays;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -54,6 +56,29 @@ class GridFootprintsTest {
     assertUniformWidth(1, 0, 1, 2, 4, 6, 7);
     assertUniformWidth(1, 0, 1, 2, 7, 12, 20, 26, 27);
     assertUniformWidth(0.01, 350.01f, 350.02f, 350.03f, 350.1f, 350.18f, 350.19f);
+  }
+
+  /** The same columns as in {@link #keepsRegularWidthBesideGaps}, as 2-D coordinates. */
+  @Test
+  void keepsRegularWidthBesideGapsOfSwath() {
+    double[] lons = {0, 1, 2, 12, 23, 24};
+    Shape shape = Shape.ofRows(2, lons.length);
+    double[] cellLats =
+        IntStream.range(0, 12).mapToDouble(cell -> Math.floorDiv(cell, 6)).toArray();
+    double[] cellLons = IntStream.range(0, 12).mapToDouble(cell -> lons[cell % 6]).toArray();
+    TileData tile =
+        new TileData(
+            shape,
+            createColumn("lat", shape.getDenseStrides(), cellLats),
+            createColumn("lon", shape.getDenseStrides(), cellLons),
+            PackedColumn.ofTime(new long[1], Strides.PER_TILE),
+            List.of());
+    List<int[]> offsets =
+        new SwathFootprints(tile, List.of(), List.of(), true).computeFootprints().lonOffsets();
+    IntSummaryStatistics corners =
+        offsets.stream().mapToInt(corner -> corner[3]).summaryStatistics();
+    double width = (corners.getMax() - corners.getMin()) * FootprintColumns.UNIT_DEGREES;
+    KnownBugs.expectFailure("K1346", width > 10, "the column between two gaps covers both");
   }
 
   @Test

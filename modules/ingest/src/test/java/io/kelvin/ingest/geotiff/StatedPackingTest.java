@@ -274,6 +274,14 @@ class StatedPackingTest {
     assertWarning(path, createRequest(statements, flags), "HTTP status 403");
   }
 
+  @Test
+  void warnsOfFillFlagBesideUnreadableCollection() throws IOException {
+    var statements =
+        new Statements(Statements.Origin.STAC, TIME, List.of(), "HTTP status 404", List.of());
+    Layout flags = createLayout("--scale", "1", "--fill", "7");
+    assertWarning(createImage("plain", ""), createRequest(statements, flags), "HTTP status 404");
+  }
+
   private static void assertWarning(Path path, LayoutRequest request, String expectedText) {
     try (TileSource source = TileReader.open(path, request)) {
       String warnings = source.getDescription().warnings().toString();

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.kelvin.core.FootprintColumns;
+import io.kelvin.fakes.KnownBugs;
 import io.kelvin.format.PackedColumn;
 import io.kelvin.format.PackedType;
 import io.kelvin.format.Packing;
@@ -247,6 +248,13 @@ class TripolarFoldTest {
       }
     }
     assertEquals(List.of(), warnings);
+  }
+
+  @Test
+  void removesRolledHaloOfOneCell() {
+    int[] originals = {5, 6, 7, 8, 9, 0, 0, 1, 2, 3, 4};
+    int keptCount = listKept(createSection(originals, 36, 3), originals).length;
+    KnownBugs.expectFailure("K1346", keptCount == 11, "a rolled halo of one cell counts twice");
   }
 
   /** K1315. Consecutive numbers only repeat the index, while other ids distinguish stations. */
