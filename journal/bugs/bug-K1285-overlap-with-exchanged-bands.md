@@ -42,4 +42,4 @@ A file that is refused costs two more passes over the intersection for each vari
 
 In the first two, a verdict from the values refuses the distinct files if it refuses the repetition. `test_overlap_without_common_values_of_one_variable_is_a_conflict` has all three, and is expected to fail.
 Runs that state different reference times, or that a scalar coordinate tells apart on one grid and period, are still compared by name, and only allow for other packings.
-Exchanged bands in files that do not overlap are K952.
+Exchanged bands in files that do not overlap are K952. The pairing of sparse bands is [K1350](bug-K1350-sparse-bands-paired-wrongly.md), and the false conflict of a sensor with a gap is in [K1203](bug-K1203-equal-values-of-distinct-files.md).

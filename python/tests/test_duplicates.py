@@ -386,6 +386,32 @@ def test_overlap_with_other_band_order_or_masks_is_a_conflict(archive: Archive, 
     archive.assert_conflict({"second": second}, "remove the 1200 readings")
 
 
+def create_sparse_bands(hours: range, order: Iterable[int], missing_share: float) -> xr.Dataset:
+    """Elements of `order` from 2 on are 0 at 99% of the readings. The masks depend on `hours`."""
+    sst = create_series(hours).sst
+    mask_generator = np.random.default_rng(hours.start)
+    bands = xr.Dataset()
+    for index, band in enumerate(order):
+        values = np.random.default_rng([1, band]).random((hours.stop, *sst.shape[1:]))[hours.start :]
+        sparse_values = np.where(band < 2 or values < 0.01, values, 0)
+        is_valid = mask_generator.random(sst.shape) >= missing_share
+        bands[f"band_{index + 1}"] = sst.copy(data=sparse_values).where(is_valid)
+    return bands
+
+
+@pytest.mark.filterwarnings("ignore:.*readings too")
+@pytest.mark.parametrize(
+    ("band_count", "is_shuffled", "missing_share"), [(12, False, 0.2), (12, True, 0), (12, True, 0.2), (100, True, 0)]
+)
+def test_overlap_with_sparse_bands_is_a_conflict(
+    archive: Archive, band_count: int, is_shuffled: bool, missing_share: float
+) -> None:
+    """K1350."""
+    order = np.random.default_rng(1).permutation(band_count) if is_shuffled else range(band_count)
+    archive.ingest_tiles({"first": create_sparse_bands(range(5), range(band_count), missing_share)})
+    archive.assert_conflict({"second": create_sparse_bands(range(4, 9), order, missing_share)}, "the 1200 readings")
+
+
 def pack_variables(series: xr.Dataset, **packings: tuple[float, float]) -> xr.Dataset:
     """Each of `packings` is a variable's scale and offset."""
     packed = series.copy()
@@ -440,6 +466,10 @@ def create_classes(hours: range) -> xr.Dataset:
 OTHER_MEASUREMENTS = {
     "exchanged_constants": (add_elevation(create_classes(EARLY)), add_elevation(create_classes(LATE))),
     "one_other_band": (create_bands(EARLY, [0, 1, 2]), create_bands(LATE, [1, 0, 3])),
+    "one_other_sparse_band": (
+        create_sparse_bands(range(5), range(12), 0),
+        create_sparse_bands(range(4, 9), [*range(6, 12), *range(5), 14], 0),
+    ),
     "repeated_band": (create_bands(EARLY, [0, 1]), create_bands(LATE, [0, 0])),
     "last_of_many": (create_bands(EARLY, range(12)), mask_band(create_bands(LATE, [*range(11), 12]), "band_1")),
     "static_field": (
@@ -711,6 +741,11 @@ def create_dry_margin(hours: range, first_column: int) -> xr.Dataset:
 FALSE_CONFLICTS = {
     "K1203_regions": (create_dry_margin(range(10), 0), create_dry_margin(range(12), 39), "some of the same readings"),
     "K1203_layers": (create_scene().assign_coords(soil=1), create_scene().assign_coords(soil=2), "times and values"),
+    "K1203_sensor_with_a_gap": (
+        create_bands(EARLY, [0, 1]),
+        create_bands(LATE, [0, 2]).assign(band_2=lambda bands: bands.band_2.where(bands.time > bands.time[0])),
+        "the 1200 readings",
+    ),
     "K1204_forecasts": (create_series(range(10)), create_series(range(2, 12)) + 1, "over half"),
     "K1205_tiny_images": (create_scene(2e-7), create_scene(2e-7, first_column=200) + 1, "over half"),
 }

@@ -211,9 +211,13 @@ final class RepackedValues {
             .anyMatch(index -> Double.isNaN(getValue(index)) && !missingPartnerIndices.get(index)));
   }
 
-  /** Returns whether a sampled reading has partners, and none with nearly its value. */
-  boolean hasDifferentValue() {
-    return !matchedIndices.equals(closeIndices);
+  /** Returns up to {@code maxCount} sampled readings whose partners all have other values. */
+  List<Reading> listDifferentReadings(int maxCount) {
+    return matchedIndices.stream()
+        .filter(index -> !closeIndices.get(index))
+        .limit(maxCount)
+        .mapToObj(readings::get)
+        .toList();
   }
 
   /** Returns whether the common values differ from each other by more than their rounding. */

@@ -2,9 +2,11 @@ package io.kelvin.compute;
 
 import io.kelvin.compute.ReadingSample.Reading;
 import io.kelvin.compute.RepackedValues.Summary;
-import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -18,6 +20,14 @@ final class VariableComparer {
 
   private static final int MAX_SERIES_CHUNK_COUNT = 8;
 
+  /** Each revision of the pairing costs at most four passes over each variable. */
+  private static final int MAX_REVISION_COUNT = 12;
+
+  /** Bound the probes of a revision. */
+  private static final int MAX_DIFFERENT_PAIR_COUNT = 128;
+
+  private static final int MAX_PROBES_PER_PAIR = 8;
+
   private final StoredTileReader firstReader;
   private final StoredTileReader secondReader;
   private final TileOutline first;
@@ -25,8 +35,13 @@ final class VariableComparer {
   private final IntersectionScanner scanner;
   private final List<Reading> probes;
   private final double toleranceDegrees;
-  private final List<Summary> summaries = new ArrayList<>();
-  private boolean hasDifferentValue;
+
+  /** The compared pairs without a different value. */
+  private final Map<VariablePair, Summary> summariesByPair = new HashMap<>();
+
+  /** The other compared pairs since the last revision, with readings at which they differ. */
+  private final Map<VariablePair, List<Reading>> differences = new LinkedHashMap<>();
+
   private boolean hasTimeVariation;
 
   /** {@code probes} are readings of the first tile whose partners have other value hashes. */
@@ -60,11 +75,63 @@ final class VariableComparer {
         && (isEstimate || names.size() == 1 || names.stream().noneMatch(this::hasMissingValue))) {
       return CompletableFuture.completedFuture(List.of());
     }
-    return new VariableMatcher(firstReader, secondReader, scanner, probes, toleranceDegrees)
-        .matchVariables(groups)
-        .thenCompose(pairs -> comparePairs(pairs, chunks))
-        .thenCompose(_ -> confirmRepetition())
-        .thenApply(isRepeated -> isRepeated ? summaries : List.of());
+    VariableMatcher matcher =
+        new VariableMatcher(firstReader, secondReader, scanner, groups, toleranceDegrees);
+    List<VariablePair> pairsByName =
+        groups.stream().flatMap(List::stream).map(name -> new VariablePair(name, name)).toList();
+    return matcher
+        .matchVariables(probes)
+        .thenCompose(
+            pairs -> {
+              if (pairs.equals(pairsByName) || !matcher.allowsPairsByName()) {
+                return searchPairing(matcher, pairs, chunks, 0);
+              }
+              // The masks can give sparse bands of other names a higher score.
+              return verifyPairing(pairsByName, chunks, 1)
+                  .thenCompose(
+                      summaries ->
+                          summaries.isEmpty()
+                              ? searchPairing(matcher, pairs, chunks, 0)
+                              : CompletableFuture.completedFuture(summaries));
+            });
+  }
+
+  /**
+   * Verifies {@code pairs}, and revises them while some differ. The first revision follows the
+   * first difference, which normally ends the comparison of distinct measurements.
+   */
+  private CompletableFuture<List<Summary>> searchPairing(
+      VariableMatcher matcher, List<VariablePair> pairs, BitSet chunks, int revisionCount) {
+    return verifyPairing(
+            pairs, chunks, Math.min(1 << (2 * revisionCount), MAX_DIFFERENT_PAIR_COUNT))
+        .thenCompose(
+            summaries -> {
+              if (differences.isEmpty() || revisionCount == MAX_REVISION_COUNT) {
+                return CompletableFuture.completedFuture(summaries);
+              }
+              return matcher
+                  .revisePairs(differences)
+                  .thenCompose(
+                      revisedPairs -> {
+                        differences.clear();
+                        return searchPairing(matcher, revisedPairs, chunks, revisionCount + 1);
+                      });
+            });
+  }
+
+  /** Returns the summaries of {@code pairs} if they show a repetition, or else an empty list. */
+  private CompletableFuture<List<Summary>> verifyPairing(
+      List<VariablePair> pairs, BitSet chunks, int maxDifferentPairCount) {
+    return comparePairs(pairs, chunks, maxDifferentPairCount)
+        .thenCompose(
+            _ -> {
+              if (pairs.isEmpty() || !differences.isEmpty()) {
+                return CompletableFuture.completedFuture(List.of());
+              }
+              List<Summary> summaries = pairs.stream().map(summariesByPair::get).toList();
+              return confirmRepetition(summaries)
+                  .thenApply(isRepeated -> isRepeated ? summaries : List.of());
+            });
   }
 
   private boolean isRepacked(String name) {
@@ -76,7 +143,8 @@ final class VariableComparer {
     return first.countMissingValues(name) > 0 || second.countMissingValues(name) > 0;
   }
 
-  private CompletableFuture<Void> comparePairs(List<VariablePair> pairs, BitSet chunks) {
+  private CompletableFuture<Void> comparePairs(
+      List<VariablePair> pairs, BitSet chunks, int maxDifferentPairCount) {
     if (pairs.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
@@ -84,7 +152,7 @@ final class VariableComparer {
     return AsyncLoop.runInOrder(
         pairs,
         pair ->
-            hasDifferentValue
+            differences.size() >= maxDifferentPairCount || summariesByPair.containsKey(pair)
                 ? CompletableFuture.completedFuture(null)
                 : comparePair(pair, chunks, secondChunks));
   }
@@ -105,26 +173,29 @@ final class VariableComparer {
                     values::probeReading))
         .thenRun(
             () -> {
-              hasDifferentValue = values.hasDifferentValue();
-              summaries.add(values.summarize());
+              List<Reading> differentReadings = values.listDifferentReadings(MAX_PROBES_PER_PAIR);
+              if (differentReadings.isEmpty()) {
+                summariesByPair.put(pair, values.summarize());
+              } else {
+                differences.put(pair, differentReadings);
+              }
             });
   }
 
   /** Distinct measurements with other masks can agree in a static field and a constant. */
-  private CompletableFuture<Boolean> confirmRepetition() {
+  private CompletableFuture<Boolean> confirmRepetition(List<Summary> summaries) {
     List<Summary> exchanged =
         summaries.stream()
             .filter(it -> !it.pair().firstName().equals(it.pair().secondName()))
             .toList();
     // Constants, such as the fractions of two classes, can be exchanged by chance.
-    if (hasDifferentValue
-        || (!exchanged.isEmpty() && exchanged.stream().noneMatch(Summary::hasSeveralValues))) {
+    if (!exchanged.isEmpty() && exchanged.stream().noneMatch(Summary::hasSeveralValues)) {
       return CompletableFuture.completedFuture(false);
     }
     List<Summary> confirmed = summaries.stream().filter(Summary::hasSeveralValues).toList();
     List<Summary> unconfirmed = summaries.stream().filter(it -> !it.hasSeveralValues()).toList();
     if (confirmed.isEmpty()) {
-      return CompletableFuture.completedFuture(hasOneRepackedValue());
+      return CompletableFuture.completedFuture(hasOneRepackedValue(summaries));
     }
     if (unconfirmed.stream().anyMatch(it -> it.hasFirstOnlyValue() && it.hasSecondOnlyValue())) {
       return CompletableFuture.completedFuture(false);
@@ -143,7 +214,7 @@ final class VariableComparer {
   }
 
   /** Returns whether all partners have one value within the packings, as at a dry midnight. */
-  private boolean hasOneRepackedValue() {
+  private static boolean hasOneRepackedValue(List<Summary> summaries) {
     return summaries.stream().anyMatch(it -> it.isRepacked() && it.hasPartner())
         && summaries.stream()
             .noneMatch(it -> it.hasPartner() ? it.isCoarse() : it.hasDifferentMasks());

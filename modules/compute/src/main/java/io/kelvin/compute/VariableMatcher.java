@@ -7,18 +7,21 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Pairs the variables of two tiles one to one, so that no pair differs at a few probes: readings
  * that both tiles have with different value hashes. Reads only the chunks of the probes, and stops
- * at the first variable that has no counterpart.
+ * at the first variable that has no counterpart. Sparse bands can be equal at all probes, so a
+ * pairing is revised with the readings at which its pairs turn out to differ.
  */
 final class VariableMatcher {
-  /** A set of probes is the bits of a long. */
-  static final int MAX_PROBE_COUNT = Long.SIZE;
+  /** Bounds the probes of the first pairing. */
+  static final int MAX_PROBE_COUNT = 64;
 
   private static final Pattern INDEX_SUFFIX = Pattern.compile("(?<=_)[0-9]+$");
 
@@ -29,25 +32,22 @@ final class VariableMatcher {
   private final StoredTileReader firstReader;
   private final StoredTileReader secondReader;
   private final IntersectionScanner scanner;
-  private final List<Reading> probes;
   private final double toleranceDegrees;
-  private final CoordinateFilter filter =
-      new CoordinateFilter(CoordinateFilter.ALL_COORDINATE_COUNT, MAX_PROBE_COUNT);
-  private final List<VariablePair> pairs = new ArrayList<>();
+  private final List<ComponentPairing> pairings;
   private boolean hasUnpairedVariable;
 
+  /** Each variable is paired within its element of {@code groups}. */
   VariableMatcher(
       StoredTileReader firstReader,
       StoredTileReader secondReader,
       IntersectionScanner scanner,
-      List<Reading> probes,
+      List<List<String>> groups,
       double toleranceDegrees) {
     this.firstReader = firstReader;
     this.secondReader = secondReader;
     this.scanner = scanner;
-    this.probes = probes;
     this.toleranceDegrees = toleranceDegrees;
-    probes.forEach(probe -> filter.addReading(probe.lat(), probe.lon(), probe.timeMillis()));
+    pairings = groups.stream().map(ComponentPairing::new).toList();
   }
 
   /** Groups the names that differ only in a trailing index, as those of unlabelled bands do. */
@@ -63,45 +63,83 @@ final class VariableMatcher {
     return List.copyOf(groups);
   }
 
-  /** Pairs each variable within its group. The result is empty if one has no counterpart. */
-  CompletableFuture<List<VariablePair>> matchVariables(List<List<String>> groups) {
-    return AsyncLoop.runInOrder(
-            groups,
-            names ->
-                hasUnpairedVariable ? CompletableFuture.completedFuture(null) : matchGroup(names))
-        .thenApply(_ -> hasUnpairedVariable ? List.of() : pairs);
+  /** The result is empty if a variable has no counterpart. */
+  CompletableFuture<List<VariablePair>> matchVariables(List<Reading> probes) {
+    return AsyncLoop.runInOrder(pairings, pairing -> matchGroup(pairing, probes))
+        .thenApply(_ -> listPairs());
   }
 
-  private CompletableFuture<Void> matchGroup(List<String> names) {
+  /**
+   * Matches again without the keys of {@code differences}, whose values are the next probes. The
+   * result is empty if a variable has no counterpart.
+   */
+  CompletableFuture<List<VariablePair>> revisePairs(Map<VariablePair, List<Reading>> differences) {
+    return AsyncLoop.runInOrder(pairings, pairing -> reviseGroup(pairing, differences))
+        .thenApply(_ -> listPairs());
+  }
+
+  /** Returns whether every variable has a counterpart, and none differs from its own name's. */
+  boolean allowsPairsByName() {
+    return !hasUnpairedVariable && pairings.stream().allMatch(ComponentPairing::allowsPairsByName);
+  }
+
+  private List<VariablePair> listPairs() {
+    return hasUnpairedVariable
+        ? List.of()
+        : pairings.stream().flatMap(pairing -> pairing.listPairs().stream()).toList();
+  }
+
+  private CompletableFuture<Void> reviseGroup(
+      ComponentPairing pairing, Map<VariablePair, List<Reading>> differences) {
+    List<Reading> probes = new ArrayList<>();
+    differences.forEach(
+        (pair, readings) -> {
+          if (pairing.excludePair(pair)) {
+            probes.addAll(readings);
+          }
+        });
+    if (probes.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    hasUnpairedVariable |= pairing.getNames().size() == 1;
+    return matchGroup(pairing, probes);
+  }
+
+  private CompletableFuture<Void> matchGroup(ComponentPairing pairing, List<Reading> probes) {
+    if (hasUnpairedVariable) {
+      return CompletableFuture.completedFuture(null);
+    }
+    List<String> names = pairing.getNames();
     List<double[]> firstValues = new ArrayList<>();
-    List<byte[]> scores = new ArrayList<>();
     return AsyncLoop.runInOrder(
             names,
             name -> {
               double[] values = new double[probes.size()];
               Arrays.fill(values, Double.NaN);
               firstValues.add(values);
-              return scanProbes(firstReader, name, (index, value) -> values[index] = value);
+              return scanProbes(firstReader, name, probes, (index, value) -> values[index] = value);
             })
         .thenCompose(
             _ ->
                 AsyncLoop.runInOrder(
-                    names,
-                    name ->
+                    IntStream.range(0, names.size()).boxed().toList(),
+                    second ->
                         hasUnpairedVariable
                             ? CompletableFuture.completedFuture(null)
-                            : computeScores(names, firstValues, name).thenAccept(scores::add)))
-        .thenRun(
-            () -> {
-              if (!hasUnpairedVariable) {
-                assignPairs(names, scores);
-              }
-            });
+                            : computeScores(names, firstValues, names.get(second), probes)
+                                .thenAccept(
+                                    scores ->
+                                        hasUnpairedVariable =
+                                            !pairing.updateScores(second, scores))))
+        .thenRun(() -> hasUnpairedVariable = hasUnpairedVariable || !pairing.assignPairs());
   }
 
-  /** For each of {@code firstNames}, counts the probes with equal values, or -1 if one differs. */
+  /** Scores each of {@code firstNames} by the share of the probes with equal values. */
   private CompletableFuture<byte[]> computeScores(
-      List<String> firstNames, List<double[]> firstValues, String secondName) {
+      List<String> firstNames,
+      List<double[]> firstValues,
+      String secondName,
+      List<Reading> probes) {
     double[] tolerances =
         firstNames.stream()
             .mapToDouble(
@@ -112,18 +150,21 @@ final class VariableMatcher {
                             secondReader.getOutline())
                         .value())
             .toArray();
-    long[] commonProbes = new long[firstNames.size()];
-    long[] equalProbes = new long[firstNames.size()];
+    BitSet[] commonProbes = new BitSet[firstNames.size()];
+    BitSet[] equalProbes = new BitSet[firstNames.size()];
+    Arrays.setAll(commonProbes, _ -> new BitSet());
+    Arrays.setAll(equalProbes, _ -> new BitSet());
     return scanProbes(
             secondReader,
             secondName,
+            probes,
             (probeIndex, value) -> {
               for (int i = 0; i < tolerances.length; i++) {
                 double firstValue = firstValues.get(i)[probeIndex];
                 if (!Double.isNaN(firstValue)) {
-                  commonProbes[i] |= 1L << probeIndex;
+                  commonProbes[i].set(probeIndex);
                   if (RepackedValues.areClose(firstValue, value, tolerances[i])) {
-                    equalProbes[i] |= 1L << probeIndex;
+                    equalProbes[i].set(probeIndex);
                   }
                 }
               }
@@ -131,41 +172,25 @@ final class VariableMatcher {
         .thenApply(
             _ -> {
               byte[] scores = new byte[tolerances.length];
-              boolean hasCandidate = false;
               for (int i = 0; i < scores.length; i++) {
-                boolean isCandidate = commonProbes[i] == equalProbes[i];
-                scores[i] = (byte) (isCandidate ? Long.bitCount(equalProbes[i]) : -1);
-                hasCandidate |= isCandidate;
+                int score =
+                    Math.ceilDiv(
+                        ComponentPairing.MAX_SCORE * equalProbes[i].cardinality(), probes.size());
+                scores[i] =
+                    commonProbes[i].equals(equalProbes[i])
+                        ? (byte) score
+                        : ComponentPairing.EXCLUDED;
               }
-              hasUnpairedVariable |= !hasCandidate;
               return scores;
             });
   }
 
-  /** Assigns greedily by descending score, and at each score the pairs with one name first. */
-  private void assignPairs(List<String> names, List<byte[]> scores) {
-    int count = names.size();
-    BitSet pairedFirst = new BitSet();
-    BitSet pairedSecond = new BitSet();
-    for (int score = probes.size(); score >= 0; score--) {
-      for (int offset = 0; offset < count; offset++) {
-        for (int second = pairedSecond.nextClearBit(0);
-            second < count;
-            second = pairedSecond.nextClearBit(second + 1)) {
-          int first = (second + offset) % count;
-          if (!pairedFirst.get(first) && scores.get(second)[first] == score) {
-            pairedFirst.set(first);
-            pairedSecond.set(second);
-            pairs.add(new VariablePair(names.get(first), names.get(second)));
-          }
-        }
-      }
-    }
-    hasUnpairedVariable = pairedSecond.cardinality() < count;
-  }
-
   private CompletableFuture<Void> scanProbes(
-      StoredTileReader reader, String name, ProbeVisitor visitor) {
+      StoredTileReader reader, String name, List<Reading> probes, ProbeVisitor visitor) {
+    CoordinateFilter filter =
+        new CoordinateFilter(
+            CoordinateFilter.ALL_COORDINATE_COUNT, Math.max(MAX_PROBE_COUNT, probes.size()));
+    probes.forEach(probe -> filter.addReading(probe.lat(), probe.lon(), probe.timeMillis()));
     TileOutline outline = reader.getOutline();
     BitSet chunks =
         outline.findChunks(
