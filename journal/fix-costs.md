@@ -49,7 +49,7 @@ An earlier comparison, on another machine:
   The same commit, 4f9e2dde, took 30 s on one machine and 42 s on the other, so T10's ratio depends on the machine. The first conversion to Parquet, before all runs, took 101.4 s.
 - **T1 fell from 7.2 times at 0.4.0 to 5.4.** DuckDB took 22.8 s then, and Kelvin 3.18 s, with the cores 91% busy instead of 83%. Here 0.6.0 has 5.7 times, so most of the loss is either
   older than 0.7.0 or due to the machine. 0.4.0 was not run again.
-- None of these costs was traced to a commit.
+- The memory and the storage nodes' CPU time were traced later, and fixed: [K1335](bugs/bug-K1335-prefetch-exceeds-memory.md) and [K1336](bugs/bug-K1336-cached-reads-count-as-disk-reads.md). The other costs were not.
 
 ### The cold day
 

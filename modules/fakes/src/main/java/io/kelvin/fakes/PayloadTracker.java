@@ -51,6 +51,7 @@ public final class PayloadTracker {
   private final FakeLoop clock;
   private final Set<TrackedPayload> openPayloads = new LinkedHashSet<>();
   private long openBytes;
+  private int maxPayloadLength;
 
   PayloadTracker(FakeLoop clock) {
     this.clock = clock;
@@ -64,7 +65,13 @@ public final class PayloadTracker {
     TrackedPayload payload = new TrackedPayload(bytes, origin);
     openPayloads.add(payload);
     openBytes += bytes.length;
+    maxPayloadLength = Math.max(maxPayloadLength, bytes.length);
     return payload;
+  }
+
+  /** Returns the length of the longest payload so far. */
+  public int getMaxPayloadLength() {
+    return maxPayloadLength;
   }
 
   public long getOpenBytes() {

@@ -73,6 +73,10 @@ public final class DiskQueue {
     return load.result();
   }
 
+  synchronized boolean hasRecentQueryRead() {
+    return scheduler.hasRecentQueryRead();
+  }
+
   synchronized boolean isBusyHardDisk() {
     return scheduler.isBusyHardDisk();
   }

@@ -170,6 +170,7 @@ final class DiskScheduler<T> {
   private long requestCount;
   private int waitingRangeCount;
   private long queryBytes;
+  private long queryReadExpiryNanos = Long.MIN_VALUE;
   private long queryReadCount;
   private long queryMicros;
 
@@ -265,6 +266,11 @@ final class DiskScheduler<T> {
         && batches.stream().allMatch(batch -> getStallMillis(batch) < STALLED_MILLIS);
   }
 
+  /** Returns whether a query has lately missed the page cache. A scrub reads cached pages too. */
+  boolean hasRecentQueryRead() {
+    return nanoClock.getAsLong() < queryReadExpiryNanos;
+  }
+
   /** Returns whether this is a hard disk with a query's request that has not been sent yet. */
   boolean isBusyHardDisk() {
     long readMicros = statistics.getMeanReadNanos(nanoClock.getAsLong()) / 1000;
@@ -342,7 +348,11 @@ final class DiskScheduler<T> {
   void recordRead(Batch batch, int byteCount, boolean isSeek) {
     batch.progressMillis = getMillis();
     batch.readCount++;
-    statistics.recordRead(nanoClock.getAsLong());
+    long nowNanos = nanoClock.getAsLong();
+    statistics.recordRead(nowNanos);
+    if (batch.lane.ioClass == IoClass.QUERY) {
+      queryReadExpiryNanos = nowNanos + DiskStatistics.MEAN_LIFETIME_NANOS;
+    }
     recordTransfer(batch, byteCount, isSeek);
   }
 

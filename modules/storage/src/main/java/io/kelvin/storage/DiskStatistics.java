@@ -8,7 +8,7 @@ final class DiskStatistics {
   /** The first reads count as this many, so that one late read does not mark a disk as slow. */
   private static final int MIN_READ_COUNT = 8;
 
-  private static final long MEAN_LIFETIME_NANOS = 10_000_000_000L;
+  static final long MEAN_LIFETIME_NANOS = 10_000_000_000L;
 
   private static final double BACKLOG_TIME_CONSTANT_NANOS = 2e9;
 

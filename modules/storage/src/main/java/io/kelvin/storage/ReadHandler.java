@@ -224,7 +224,7 @@ final class ReadHandler implements Transport.Handler<ReadBlobsRequest, ReadBlobs
 
     private void sendResponse(ReadRequest.Selection selection, OpenRanges source) {
       ReadBlobsResponse.Builder response = createResponse();
-      int readMicros = response.getDiskReadMicros();
+      int readMicros = context.diskQueue().hasRecentQueryRead() ? response.getDiskReadMicros() : 0;
       response.setDiskReadMicros(
           readMicros == 0 ? 1 : Math.max(MIN_DEVICE_READ_MICROS, readMicros));
       BitSet missingIndices = new BitSet(0);

@@ -219,6 +219,16 @@ class ColdReadTest {
   }
 
   @Test
+  void responseFromThePageCacheReportsNoReadTimeAfterAScrub() {
+    BlobKey key = addTile(1);
+    BlobVerifier verifier = new BlobVerifier(node.service.getContext());
+    assertEquals(BlobStore.Condition.INTACT, verifier.verifyInQueue(key, IoClass.SCRUB).join());
+    Envelope<ReadBlobsResponse> cached = readTile(key, 1).join();
+    cached.payload().close();
+    assertEquals(1, cached.message().getDiskReadMicros());
+  }
+
+  @Test
   void verificationReadsCachedPagesFromTheDisk() {
     BlobKey key = addTile(1);
     assertEquals(BlobStore.Condition.INTACT, node.store.verify(key));

@@ -214,8 +214,9 @@ public final class ChunkLease implements AutoCloseable {
   public CompletableFuture<ColumnChunks> readColumns(ColumnSelection selection) {
     List<TileRange.Columns> ranges = prefetch == null ? planRanges(selection) : prefetch.ranges;
     if (prefetch != null) {
-      Payload contents = prefetch.restoreContents(usesDiskCache());
-      bufferReleases.add(() -> cacheWrites.whenComplete((_, _) -> contents.close()));
+      List<Payload> contents = prefetch.restoreContents(usesDiskCache());
+      bufferReleases.add(
+          () -> cacheWrites.whenComplete((_, _) -> contents.forEach(Payload::close)));
     }
     Map<Long, List<TileRange.Columns>> rangesByBlobId = columnRanges;
     CompletableFuture<Void> read = readRanges(ranges);

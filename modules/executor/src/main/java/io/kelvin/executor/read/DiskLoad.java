@@ -54,7 +54,9 @@ public final class DiskLoad {
 
   void recordResponse(Replica replica) {
     responseMillis = loop.getMillis();
-    double backlogMillis = replica.isDiskBound() ? (double) replica.getDiskBacklogMillis() : 0;
+    // A request for cached bytes also joins the disk's queue, if its file is not open yet.
+    boolean waitsForDisk = replica.isDiskBound() && !replica.readsFromPageCache();
+    double backlogMillis = waitsForDisk ? (double) replica.getDiskBacklogMillis() : 0;
     meanBacklogMillis += (backlogMillis - meanBacklogMillis) / BACKLOG_SAMPLE_COUNT;
     double readMicros = (double) replica.getDiskReadMicros();
     if (readMicros > 0) {

@@ -3,6 +3,7 @@ package io.kelvin.executor.read;
 import io.kelvin.executor.cache.Extent;
 import io.kelvin.transport.Payload;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 
@@ -25,16 +26,21 @@ final class Prefetch implements AutoCloseable {
   }
 
   /**
-   * Gives the prefetched ranges their contents, which are valid until the payload is closed. A
+   * Gives the prefetched ranges their contents, which are valid until the payloads are closed. A
    * range whose bytes were dropped is unread again, and one whose extent was removed has none.
    */
-  Payload restoreContents(boolean usesDiskCache) {
-    Payload payload =
-        source.transport.allocate(ranges.stream().mapToInt(range -> range.prefetchLength).sum());
-    ByteBuffer buffer = payload.getBuffer();
+  List<Payload> restoreContents(boolean usesDiskCache) {
+    List<Payload> payloads = new ArrayList<>();
+    ByteBuffer buffer = Payload.EMPTY.getBuffer();
     int offset = 0;
-    for (TileRange range : ranges) {
+    for (int index = 0; index < ranges.size(); index++) {
+      TileRange range = ranges.get(index);
       if (range.prefetchPosition >= 0) {
+        if (offset + range.prefetchLength > buffer.limit()) {
+          payloads.add(source.transport.allocate(computePayloadLength(index)));
+          buffer = payloads.getLast().getBuffer();
+          offset = 0;
+        }
         ByteBuffer contents = buffer.slice(offset, range.prefetchLength);
         offset += range.prefetchLength;
         if (area.tryReadBytes(range.prefetchPosition, contents)) {
@@ -49,7 +55,23 @@ final class Prefetch implements AutoCloseable {
       }
       range.overdueReplica = null;
     }
-    return payload;
+    return payloads;
+  }
+
+  /**
+   * Returns the length of the ranges from {@code startIndex} that share a payload. Like a response,
+   * it exceeds a read only for a single range. A payload for a whole job often finds no gap in the
+   * arena, and then takes further memory.
+   */
+  private int computePayloadLength(int startIndex) {
+    int length = ranges.get(startIndex).prefetchLength;
+    for (TileRange range : ranges.subList(startIndex + 1, ranges.size())) {
+      if (length + range.prefetchLength > ReadUnits.MAX_READ_LENGTH) {
+        break;
+      }
+      length += range.prefetchLength;
+    }
+    return length;
   }
 
   @Override

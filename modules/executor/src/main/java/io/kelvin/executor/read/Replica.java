@@ -95,6 +95,11 @@ final class Replica {
     return report.getDiskReadMicros();
   }
 
+  /** Returns whether the node has reported that no query has lately needed its disk. */
+  boolean readsFromPageCache() {
+    return getDiskReadMicros() == 1;
+  }
+
   /** Returns whether the node's reads lately needed its disk, and its link is not the limit. */
   boolean readsFromDisk() {
     return isDiskBound() || (getDiskReadMicros() > 1 && !isLinkBound());

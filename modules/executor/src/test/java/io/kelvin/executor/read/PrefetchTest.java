@@ -12,6 +12,7 @@ import io.kelvin.executor.cache.CacheDisk;
 import io.kelvin.executor.cache.LocalCacheFile;
 import io.kelvin.fakes.FakeLoop;
 import io.kelvin.fakes.FakeNetwork;
+import io.kelvin.protocol.proto.ReadBlobsResponse;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
@@ -35,10 +36,11 @@ class PrefetchTest {
       IntStream.range(0, 2)
           .mapToObj(id -> new FakeStorage(network, clock, "storage" + id, 1_000_000))
           .toList();
+  private final FakeNetwork.Endpoint endpoint = network.connect("compute", clock);
   private final TestReader reader =
       new TestReader(
           clock,
-          network.connect("compute", clock),
+          endpoint,
           new CacheDisk(new LocalCacheFile(directory.resolve("cache"), 0), clock, 0),
           nodes.stream().map(node -> node.address).toList());
   private final PrefetchBuffer buffer = reader.source.getPrefetchBuffer();
@@ -65,6 +67,18 @@ class PrefetchTest {
     assertTrue(heapBytes > 0);
     readTiles().join();
     assertEquals(heapBytes, buffer.getHeapBytes());
+  }
+
+  @Test
+  void prefetchedInputIsRestoredIntoPayloadsNoLongerThanARead() {
+    CompletableFuture<?> read = reader.readTiles(1, 20, 0, reader.source.createCacheAccess(false));
+    clock.runUntil(read::isDone, 5_000);
+    read.join();
+    assertEquals(prefetchedBytes, countServedBytes());
+    assertTrue(prefetchedBytes > 4L * ReadUnits.MAX_READ_LENGTH);
+    int maxLength = endpoint.getPayloads().getMaxPayloadLength();
+    assertTrue(maxLength <= ReadUnits.MAX_READ_LENGTH, maxLength + " bytes");
+    assertEquals(0, endpoint.getPayloads().getOpenBytes());
   }
 
   @Test
@@ -145,6 +159,20 @@ class PrefetchTest {
     reader.readTiles(9, 1, 0, reader.source.createCacheAccess(false));
     clock.runFor(500);
     assertEquals(64 << 20, reader.source.getPrefetchBytes());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 100, 10_000})
+  void queueThatThePageCacheServesStartsNoPrefetch(int readMicros) {
+    Replica replica = reader.source.reader.getReplica(nodes.getFirst().address);
+    replica.recordLoad(
+        ReadBlobsResponse.newBuilder()
+            .setDiskBacklogMillis(1_000)
+            .setDiskReadMicros(readMicros)
+            .build(),
+        clock.getMillis());
+    reader.source.getDiskLoad().recordResponse(replica);
+    assertEquals(readMicros == 1 ? 0 : 64 << 20, reader.source.getPrefetchBytes());
   }
 
   @Test
