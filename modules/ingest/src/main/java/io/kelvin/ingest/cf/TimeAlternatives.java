@@ -33,6 +33,9 @@ final class TimeAlternatives {
   /** A reference time that changes more often is not that of concatenated granules. */
   private static final int MIN_GRANULE_LINE_COUNT = 20;
 
+  /** A coverage that ends this soon after a midnight is the scan of that nominal time. */
+  private static final long MAX_SLOT_MILLIS = Duration.ofMinutes(30).toMillis();
+
   /** A midnight before a coverage of at least this length is the date of a daily value. */
   private static final long MAX_GRANULE_MILLIS = Duration.ofHours(6).toMillis();
 
@@ -543,8 +546,10 @@ final class TimeAlternatives {
             .map(
                 end ->
                     end.toEpochMilli() - startMillis < MAX_GRANULE_MILLIS
+                        && delayMillis + (double) (end.toEpochMilli() - startMillis)
+                            > MAX_SLOT_MILLIS
                         && delayMillis < MILLIS_PER_DAY + MAX_GRANULE_MILLIS)
-            .orElse(delayMillis < MILLIS_PER_DAY);
+            .orElse(delayMillis > MAX_SLOT_MILLIS && delayMillis < MILLIS_PER_DAY);
   }
 
   /** Keeps the first of the expressions that give equal times. */

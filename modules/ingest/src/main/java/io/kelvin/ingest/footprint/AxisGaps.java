@@ -19,11 +19,14 @@ final class AxisGaps {
   /** This many equal or gradually changing steps are the coarser section of a stretched axis. */
   private static final int MIN_SECTION_STEP_COUNT = 3;
 
+  /** This many double steps can come from rounding the centres to over half of their spacing. */
+  private static final int MIN_ROUNDED_STEP_COUNT = 3;
+
   private AxisGaps() {}
 
   /**
    * Returns the shortest step if it recurs in one direction and all others are its whole multiples,
-   * and otherwise NaN.
+   * few of them double, and otherwise NaN.
    */
   static double findRegularStep(double[] steps) {
     double[] validSteps = Arrays.stream(steps).filter(Double::isFinite).toArray();
@@ -31,7 +34,10 @@ final class AxisGaps {
     double[] shortSteps =
         Arrays.stream(validSteps).filter(step -> Math.abs(step) < 1.5 * minLength).toArray();
     double regularStep = computeMedian(Arrays.stream(shortSteps));
+    long doubleStepCount =
+        Arrays.stream(validSteps).filter(step -> Math.rint(step / regularStep) == 2).count();
     return shortSteps.length >= 2
+            && doubleStepCount < MIN_ROUNDED_STEP_COUNT
             && Arrays.stream(shortSteps).allMatch(step -> step * regularStep > 0)
             && Arrays.stream(validSteps)
                 .allMatch(

@@ -233,12 +233,19 @@ public final class TripolarFold {
 
   /** Returns the variables of which some step has a value in {@code copy} that differs. */
   private static List<String> listDifferingNames(TileData tile, int copy, int original) {
-    return tile.variables().stream()
-        .filter(variable -> !FootprintColumns.NAMES.contains(variable.name()))
-        .filter(variable -> hasDifferingValue(variable, tile.shape(), copy, original))
-        .filter(variable -> !isColumnIndex(variable, tile.shape()))
-        .map(PackedColumn::name)
-        .toList();
+    List<PackedColumn> variables =
+        tile.variables().stream()
+            .filter(variable -> !FootprintColumns.NAMES.contains(variable.name()))
+            .filter(variable -> variable.strides().column() != 0)
+            .toList();
+    List<PackedColumn> measurements =
+        variables.stream().filter(variable -> !isColumnIndex(variable, tile.shape())).toList();
+    // Consecutive numbers are the measurement if the cells have no other variable.
+    return (measurements.isEmpty() ? variables : measurements)
+        .stream()
+            .filter(variable -> hasDifferingValue(variable, tile.shape(), copy, original))
+            .map(PackedColumn::name)
+            .toList();
   }
 
   /** Returns whether {@code variable} only numbers the columns, from any one and cyclically. */

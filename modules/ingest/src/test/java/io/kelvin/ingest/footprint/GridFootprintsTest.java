@@ -1,6 +1,7 @@
 package io.kelvin.ingest.footprint;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.kelvin.core.FootprintColumns;
 import io.kelvin.fakes.KnownBugs;
@@ -15,6 +16,8 @@ import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class GridFootprintsTest {
   /** Returns the width of each column in degrees, or 0 for a point. */
@@ -79,6 +82,19 @@ class GridFootprintsTest {
         offsets.stream().mapToInt(corner -> corner[3]).summaryStatistics();
     double width = (corners.getMax() - corners.getMin()) * FootprintColumns.UNIT_DEGREES;
     KnownBugs.expectFailure("K1346", width > 10, "the column between two gaps covers both");
+  }
+
+  /** K1356. The steps are 1 or 2 units of the rounding. */
+  @ParameterizedTest
+  @CsvSource({"60, 100", "8, 10", "95, 100"})
+  void roundedAxisHasNoGaps(double cellsPerDegree, double unitsPerDegree) {
+    double[] lons =
+        IntStream.range(0, 120)
+            .mapToDouble(
+                index -> Math.rint(index * unitsPerDegree / cellsPerDegree) / unitsPerDegree)
+            .toArray();
+    double expectedWidth = lons.length / cellsPerDegree;
+    assertEquals(expectedWidth, Arrays.stream(computeWidths(lons)).sum(), expectedWidth / 50);
   }
 
   @Test

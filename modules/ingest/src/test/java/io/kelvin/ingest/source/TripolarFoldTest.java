@@ -269,6 +269,9 @@ class TripolarFoldTest {
       List<PackedColumn> variables = List.of(id, tile.variables().getFirst());
       var numbered = new TileData(tile.shape(), tile.lat(), tile.lon(), tile.time(), variables);
       assertEquals(idStep == 1 ? 10 : 12, listKept(numbered, originals).length);
+      // K1355: without another variable, nothing shows that the cells repeat.
+      var onlyIds = new TileData(tile.shape(), tile.lat(), tile.lon(), tile.time(), List.of(id));
+      assertEquals(12, listKept(onlyIds, originals).length);
     }
   }
 
