@@ -1,5 +1,78 @@
 # Promise audit
 
+## The audit of c97c46a6
+
+**Commit checked: `c97c46a6`. Its four histories, with 211 faults, 1,776 writes and 2,626 reads of results, had no wrong grid, no lost tile and no query that failed for a fault.** Three more are from
+`6aedcd5d` and `ec6e8b91`, minutes earlier. One of those showed a new, minor violation: [a refused bulk deletion takes effect when it is repeated](bugs/bug-K1326-retry-in-deleted-dataset.md), which is open.
+**Of the 84 scripts that show the bugs of 0.6.0, 82 passed in their latest run;** 20 of the 84 ran only on `6aedcd5d`. Of 21 recent scripts, 17 passed, and four show open bugs.
+The check was made by a model that wrote none of the engine, on 18 of 32 shared cores, at a load average of 110 to 200.
+
+### Histories
+
+Each ran once. `history` is an independent tester's harness and checker, which are not in the repository: default settings, but no warm-up or TLS, two cores per node, and coordinators of 384 MiB.
+Its writers share tile ids and repeat old requests. Its checker reported each of eight planted errors. The other rows are `tests/faults/run`. All compact continuously.
+
+| Run | Seed | Commit | Faults | Writes | Reads of results | Compactions | Violations |
+|---|---|---|---|---|---|---|---|
+| `history`, 200 s | 91021 | `c97c46a6` | 42 | 529 | 317 | 17 | 0 |
+| `history`, 170 s, two restores | 91023 | `c97c46a6` | 32 | 437 | 217 | 12 | 0; it reported 5 documented refusals to compact before `enable-collection` |
+| `random --defaults --default-periods --seconds 150` | 91022 | `c97c46a6` | 73 | 698 | 129 | 8 | 0 |
+| `reuse --defaults --memory 256 --seconds 120` | 91024 | `c97c46a6` | 64 | 112 | 1,963 | 75 | 0 |
+| `history`, 200 s | 91011 | `ec6e8b91` | 44 | 580 | 439 | 28 | 0 |
+| `random --defaults --seconds 150` | 91012 | `ec6e8b91` | 79 | 744 | 197 | 10 | 0 |
+| `history`, 150 s, the rehearsal | 91001 | `6aedcd5d` | 30 | 441 | 230 | 12 | **1** |
+
+The faults were kills, pauses, partitions, restarts of one or many nodes, empty, older and full disks, flipped bits and lost packs. After each `history` run, the three coordinators' catalogs had equal bytes.
+The rehearsal first showed 20 wrong results and a wrong listing, because the checker ignored the repeat's acknowledged deletion. I made it apply that deletion and report the repeat; nothing else differed then.
+
+### Scripts
+
+All 84 ran on `6aedcd5d`, where 81 passed. 64 ran again on `c97c46a6`, where 63 passed. Time ran out for history/02 to 04, limits/01 to 05 and 08 to 11, operator/01, review/01 and 03, and segments/01, 02 and 10 to 12.
+Between the two commits, ingest, the duplicate check, prefetching and chunk requests changed. The recent scripts are counted on `c97c46a6`.
+
+| Script | Exit | Cause |
+|---|---|---|
+| files/09 | 1 | Model calendars and months are refused. They were never supported |
+| review/01 | 2 | The catalog's capacity check refuses the ingest after 16,500 tiles in 20,521 segments, and no heap is exhausted. The script expects 24,000 tiles; see [K1222](bugs/bug-K1222-heap-ceilings-outside-the-shares.md) |
+| history/01 | 2 on `6aedcd5d` | Its client began no upload within 30 s, at a load average of 200, which is the likely cause. A copy with a longer wait needed 9 s and passed. The unchanged script passed on `c97c46a6` |
+| t-core/02, audit/01 | 1 | [K1326](bugs/bug-K1326-retry-in-deleted-dataset.md), open. audit/01 is the new violation, and exits 0 without its trigger |
+| t-operator/01 | 1 | [K1327](bugs/bug-K1327-series-shifted-by-whole-steps.md), open |
+| r-second/02 | 1 | [K1203](bugs/bug-K1203-equal-values-of-distinct-files.md), open |
+
+t-core/03, r-second/03, and r-third/01 and 02 exited 1 on `6aedcd5d`, and pass with their later fixes. The file of r-third/03 was removed before its turn, so it is not counted.
+
+### Promises
+
+The ids are those of the list of 0.6.0's promises. The histories checked these:
+
+| Promises | Evidence |
+|---|---|
+| P1, F3, Q1, S12, G1, H1, H4, H5, Q13, R1 | Every result against NumPy's for its snapshot, also from caches, kept states, shared scans and segments |
+| P2, D2, D7, D8, D15, G4 | The replicas in each reply, the final tiles, and the nodes' logs of deletions |
+| P3, D3, D4, D19, D20, S11, C7 | Linearizable versions, listings, old snapshots and repeated keys, but for K1326 |
+| P4, Q2 to Q6, D10, G6, O13 | No failed query, download or upload, and no changed final state |
+| P5, L1, L2, Q9 | Refusals and reasons for queueing; freed memory and files where the retention was short |
+| D18, O6, O7, G10, A2 | Three restores; a revoked token gets 401 |
+
+The scripts named below ran. **The tests and scenarios were matched by name and subject, and this audit did not run them.**
+
+| Promises | Covered by |
+|---|---|
+| D1, D9, D12, D14, D17, Q7, Q8 | The scenarios that [guarantees](../docs/guarantees.md#tolerated-faults) names; segments/04 and 07 |
+| D5, D21; D6; D11; D16 | `test_retention.py`, segments/05; `ReplicationTest`; `LogRecoveryTest`; segments/03 and 12 |
+| S1; S2, S4 to S6, S8, S9; S10; S13; S14, S15 | `QueryParserTest`; `random_queries`, `ExpressionTest`, clients/02; `MaskIndexTest`; `test_projected_grids.py`; `test_footprints.py`, answers/03 and 04 |
+| F1, B2, L8; Q11, Q15, Q16 | `PlannerTest`, `test_plan_memory.py`, `CrashSuspectsTest`, limits/06; `test_sharing.py` |
+| G2; G3, G5, G8; G7; G9; G11 | `SegmentModelTest`; `CompactionTest`, segments/09 and 11; limits/11; `SegmentSalvageTest`; `test_segment_recovery.py` |
+| H2, H3; H6 | `test_reuse.py`; `DiskCacheTest` |
+| I2 to I8; I11; I9, I12 to I15; I16 | The scripts of files, `modules/ingest`'s tests; answers/02, `test_duplicates.py`; the scripts of clients, `tests/sources`; `test_scenes.py` |
+| R2, R4, C8; R3; R6; C1, C6; C2, C3, C10, C11 | `test_other_readers.py`; `test_command_outputs.py`; `test_detached_queries.py`; `MainTest`, `HttpApiTest`; history/01 and 02, t-core/03, `test_client.py`, `test_connections.py` |
+| O1, C4, C5; O2 to O5; O8; O9, O14; O10 | `demo`, `NodeConfigTest`; `test_changes.py`, operator/11; `FileBlobStoreTest`; `tests/upgrade`, operator/05; `test_monitoring.py` |
+| A1, A3, A4, A6; A5; A7; A8, A9 | `test_access.py`; `HandshakeTest`, `FrameDecoderTest`; `test_other_readers.py`; `test_remote_sources.py`, clients/12 |
+| L3 to L6; L7; L9 | `test_limits.py`; `SpillChecksumTest`; `ConnectionLimitsTest`, `ResponseBudgetTest` |
+
+**Not checked:** B1, F2, Q10, Q12, Q14 and O12, which need benchmarks; a real power loss (D1, R6); ingest's heap (I9); a tile's bytes and readings (L6); and a redirect from HTTPS to HTTP (A9), for which I found no test.
+No history had TLS, three replicas, racks, clock skew, footprints, hard disks, or an injected fault of over about 20 s.
+
 ## The audit of f8982e4f
 
 **Commits checked: `c8cf613a` and `f8982e4f`, with caches, compaction and the new query forms. No run had a wrong grid, a lost tile or a failed query. Two of 14 runs had one
