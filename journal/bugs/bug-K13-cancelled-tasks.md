@@ -6,7 +6,7 @@
   strip.
 - **Fix.** Once a query's account is closed, its scans stop at the next chunk, and its merges and finishes at their next step. A session that a new
   driver replaces does not stop them, because that driver adopts the partials. `EdgeIndex` is the grid that
-  [polygon-masks.md](../unreleased/polygon-masks.md) describes; it computes the same crossings, so results do not change.
+  [polygon-masks.md](../polygon-masks.md) describes; it computes the same crossings, so results do not change.
 - **Failed attempts.** That grid had no bound on its entries if its cells were smaller than the margin around an edge. Its axes are now halved until
   the entries fit.
 - **Cost.** Thousands of long diagonal edges remain slow, since no grid of bounded size separates them. Such a scan reports progress after each page,

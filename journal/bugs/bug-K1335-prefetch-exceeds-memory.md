@@ -9,7 +9,7 @@
   The prefetch buffer is on the heap, which is resident anyway.
 - **Failed attempt.** Closing a prefetched response on the network thread, instead of on the event loop, left the peak of the small set-up below at 1,200 MiB. It was dropped.
 - **Fix.** `Prefetch.restoreContents` uses payloads of at most one read, or of one range if that is longer.
-- **Cost.** One allocation for each 1.25 MiB. The cold day was not timed again.
+- **Cost.** One allocation for each 1.25 MiB. See the cold day below.
 - **Test.** `PrefetchTest.prefetchedInputIsRestoredIntoPayloadsNoLongerThanARead` saw a payload of 20 MiB before.
 
 ## Measurements
@@ -31,3 +31,18 @@ All six runs had the digest `c13d96c14165e98d`.
 
 This fix alone ran on a small set-up: 333 granules, 2 storage nodes, and 2 compute nodes on 4 cores of a loaded machine. It peaked at 1,165, 1,161 and 1,171 MiB, in alternation with 1,174, 1,152 and 1,181 without it.
 Those ranges overlap, since the read window opens only in some runs; two earlier runs without it reached 1,187 and 1,197. Its share of the gain at full size was not measured.
+
+### The cold day
+
+5c61434d ran alternately with 7bdf9a09, which adds both fixes: `benchmarks/cold_day.py` with `--cache-share 0.125 --query-count 60`. All six runs had the digest `710b460e0961`.
+
+| | Before | With both fixes |
+|---|---|---|
+| Total, s | 10.3, 10.5, 10.4 | 10.5, 10.3, 10.4 |
+| p95, s | 3.09, 3.04, 3.23 | 3.24, 2.86, 3.33 |
+| Median, s | 1.86, 1.95, 1.96 | 1.90, 1.88, 1.71 |
+| Longest, s | 3.86, 4.13, 3.80 | 4.27, 3.98, 3.57 |
+| p95 of the cheaper half, s | 2.27, 2.36, 2.41 | 2.88, 2.72, 3.21 |
+| Peak of a compute node, MiB | 423, 432, 429 | 423, 430, 421 |
+
+Only the cheaper half's p95 differs beyond the variation: its median is 22% higher. The cause was not traced. One guess is that prefetching now starts later on a cold cluster.

@@ -2,7 +2,7 @@
 
 - **Found by** a run of the tests of 846ce79.
 - **How it showed.** `test_burst_whose_plans_exceed_the_heap_completes` once found a node out of memory, in unreleased code.
-- **Cause.** Not reproduced on released code. [The heap dumps of that code](../unreleased/heap-bounds.md) showed plans beside full accumulators (K35), uncounted first
+- **Cause.** Not reproduced on released code. [The heap dumps of that code](../heap-bounds.md) showed plans beside full accumulators (K35), uncounted first
   pages of tiles, and allocations of the executor (K104 to K107).
 - **Fix.** Those of the bugs named.
 - **Test.** That test.
