@@ -7,5 +7,5 @@
   Also, a request waits in the disk's queue while its file is not open, and an unmeasured disk charges a seek for it. The first round therefore showed a backlog.
 - **Fix.** A response to ranges has a `disk_read_micros` of 1 unless a query has read from the disk in the last 10 s. The backlog in such a response does not open the read window.
   The answer to a probe still has the disk's time, whichever reads measured it.
-- **Cost.** None is known. A hard disk is reported from a query's first read of it. [K1335](bug-K1335-prefetch-exceeds-memory.md#measurements) has the measurements of both fixes; the cold day was not timed again.
+- **Cost.** With both fixes, the p95 of the cold day's cheaper half is 22% higher. A hard disk is reported from a query's first read of it. [K1335](bug-K1335-prefetch-exceeds-memory.md#measurements) has the measurements.
 - **Tests.** `ColdReadTest.responseFromThePageCacheReportsNoReadTimeAfterAScrub` and `PrefetchTest.queueThatThePageCacheServesStartsNoPrefetch` failed before.
