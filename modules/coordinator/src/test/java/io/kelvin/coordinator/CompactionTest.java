@@ -27,6 +27,8 @@ import io.kelvin.protocol.proto.ReserveMemoryRequest;
 import io.kelvin.protocol.proto.SegmentGroup;
 import io.kelvin.protocol.proto.SegmentRecord;
 import io.kelvin.protocol.proto.TileUpload;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -37,6 +39,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -124,6 +127,22 @@ final class CompactionTest {
       long usedBytes = CatalogCapacity.measure(cluster.getLeader().term()).usedBytes();
       assertTrue(usedBytes >= tileBytes + 100 * 200, "got " + (usedBytes - tileBytes));
     }
+  }
+
+  /** K1307. The released inputs stay on the disks for the upload timeout. */
+  @Test
+  void delayedInputsKeepTheirSpaceAfterARestore(@TempDir Path directory) throws IOException {
+    startCluster(false, 0, 100);
+    cluster.restoreBackup(cluster.catalog.captureSnapshot().openStream().readAllBytes(), directory);
+    cluster.loop.runFor(10_000);
+    cluster.await(cluster.getLeader().replication().enableCollection(0));
+
+    CompactionStatus status =
+        cluster.await(requestCompaction(cluster.catalog.getVersion(), 20_000));
+
+    long compactedCount = 100 - status.uncompactedTileCount();
+    assertTrue(compactedCount > 0 && compactedCount <= 10, "compacted " + compactedCount);
+    assertEquals(0, compactDataset().uncompactedTileCount());
   }
 
   @Test

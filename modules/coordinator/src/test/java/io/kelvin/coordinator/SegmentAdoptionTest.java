@@ -326,11 +326,9 @@ class SegmentAdoptionTest {
     long rewrittenId = writeSegment(tiles.subList(0, 2), 0, 1, 2, 3);
     submitSwap(List.of(segmentId), rewrittenId);
     cluster.loop.runFor(TestCluster.UPLOAD_TIMEOUT_MILLIS - 5_000);
-    // K1307: the space budget of compaction counts the inputs of unreleased swaps.
-    assertEquals(1, cluster.catalog.listUnreleasedSwaps(TestCluster.DATASET).size());
+    assertTrue(cluster.catalog.findTile(segmentId).isEmpty());
     cluster.storageNodes.forEach(node -> assertTrue(node.tiles.contains(segmentId)));
     cluster.loop.runFor(COLLECTION_MILLIS);
-    assertTrue(cluster.catalog.findTile(segmentId).isEmpty());
     assertEquals(Set.of(rewrittenId), cluster.getStoredBlobIds());
   }
 

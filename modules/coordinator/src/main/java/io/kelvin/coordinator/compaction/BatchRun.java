@@ -447,7 +447,13 @@ final class BatchRun {
     return term.submit(Command.newBuilder().setSwapFiles(swap))
         .thenAccept(
             result ->
-                context.space().recordSwap(dataset, result.getLayoutVersion(), getInputBytes()));
+                context
+                    .space()
+                    .recordSwap(
+                        dataset,
+                        result.getLayoutVersion(),
+                        getInputBytes(),
+                        swap.getInputBlobIdsList()));
   }
 
   /**

@@ -27,7 +27,8 @@ final class SpaceBudget {
   /** With less space than this share of the stored bytes, batches would make poor segments. */
   private static final int MIN_BATCH_DIVISOR = 50;
 
-  private record Swap(String dataset, long layoutVersion, long inputBytes) {}
+  private record Swap(
+      String dataset, long layoutVersion, long inputBytes, List<Long> delayedInputIds) {}
 
   private final LeaderTerm term;
   private final SegmentPlacement placement;
@@ -39,7 +40,11 @@ final class SpaceBudget {
     this.placement = placement;
     // The size of an earlier leader's swaps is unknown.
     for (String dataset : term.getCatalog().findDatasetsWithRetiredFiles()) {
-      recordSwap(dataset, term.getCatalog().getFileLayout(dataset).getVersion(), getLimitBytes());
+      recordSwap(
+          dataset,
+          term.getCatalog().getFileLayout(dataset).getVersion(),
+          getLimitBytes(),
+          List.of());
     }
   }
 
@@ -111,8 +116,11 @@ final class SpaceBudget {
     runningBytes += byteCount;
   }
 
-  void recordSwap(String dataset, long layoutVersion, long inputBytes) {
-    unreleasedSwaps.add(new Swap(dataset, layoutVersion, inputBytes));
+  /** After a restore, released inputs keep their space while their deletion is delayed. */
+  void recordSwap(String dataset, long layoutVersion, long inputBytes, List<Long> inputIds) {
+    List<Long> delayedInputIds =
+        inputIds.stream().filter(term.getCatalog()::isDeletionDelayed).toList();
+    unreleasedSwaps.add(new Swap(dataset, layoutVersion, inputBytes, delayedInputIds));
   }
 
   private long getHeldBytes() {
@@ -121,7 +129,9 @@ final class SpaceBudget {
 
   private long getUnreleasedBytes() {
     unreleasedSwaps.removeIf(
-        swap -> !term.getCatalog().hasFilesRetiredBy(swap.dataset(), swap.layoutVersion()));
+        swap ->
+            !term.getCatalog().hasFilesRetiredBy(swap.dataset(), swap.layoutVersion())
+                && swap.delayedInputIds().stream().noneMatch(term.getCatalog()::isDeletionDelayed));
     return unreleasedSwaps.stream().mapToLong(Swap::inputBytes).sum();
   }
 

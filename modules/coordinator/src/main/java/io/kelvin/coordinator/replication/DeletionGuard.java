@@ -98,10 +98,6 @@ public final class DeletionGuard {
    * one. Returns false if they have to stay.
    */
   public CompletableFuture<Boolean> releaseFiles(String dataset, UnreleasedSwap swap) {
-    if (swap.inputBlobIds().stream().anyMatch(catalog::isDeletionDelayed)) {
-      // The release would return the inputs' space to compaction while their files stay.
-      return CompletableFuture.completedFuture(false);
-    }
     ReleaseFiles command =
         ReleaseFiles.newBuilder().setDataset(dataset).setLayoutVersion(swap.version()).build();
     Set<Long> lostInputIds = findLostInputIds(swap);
